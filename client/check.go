@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -149,14 +150,11 @@ func (s *snapshot) queueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	}
 	q.Sent = q.InFlight
 	for lane, sent := range s.outbox.Outbox {
-		q.First[lane] = transfer.LeastFirst(s.outbox.Limits(), lane, sent.Count-min(sent.Count, s.inbox.Cursors[lane].Count), q.InFlight[lane])
+		count := sent.Count - min(sent.Count, s.inbox.Cursors[lane].Count)
+		q.First[lane] = transfer.LeastFirst(s.outbox.Limits(), lane, count, q.InFlight[lane])
 		if s.source != s.destination { // An instant payment meets no caps.
-			q.ReadAhead(lane, func(place uint64) protocol.Amount {
-				if entry, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1+place, 0); err == nil {
-					return entry.Amount
-				}
-				return 0
-			})
+			// A failure marks the lane as unread, which matters only to the answers that rest on it.
+			_ = q.ReadAhead(lane, count, func(n uint64) (protocol.Amount, error) { return s.valueOfNext(ctx, lane, n) })
 		}
 	}
 	for age := range len(hourly) / common.HashLength {
@@ -164,6 +162,20 @@ func (s *snapshot) queueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	}
 	return q
 }
+
+// valueOfNext returns the value of a lane's first n transfers in flight. The cursor's value has the void ones already.
+func (s *snapshot) valueOfNext(ctx context.Context, lane int, n uint64) (protocol.Amount, error) {
+	cursor := s.inbox.Cursors[lane]
+	sent, err := s.sentThrough(ctx, lane, cursor.Count+n)
+	if err != nil || sent.Value.Cmp(cursor.Value) < 0 {
+		return 0, err
+	}
+	return amountOf(new(big.Int).Sub(sent.Value, cursor.Value).Bytes()), nil
+}
+
+// errUnreadQueue takes the place of an answer that rests on a lane which the nodes did not show.
+var errUnreadQueue = fmt.Errorf("%w how long the caps would hold the transfer, because the nodes do not show the logs of those ahead of it; "+
+	"try again, or list other nodes", ErrCannotTell)
 
 // judge is refusal, with the blocks that it rests on.
 func (c *conditions) judge(from common.Address, orders ...Order) error {
@@ -265,17 +277,21 @@ func (c *conditions) checkQueue(orders []Order) error {
 	for _, order := range orders {
 		queue.InFlight[limits.LaneOf(min(order.Amount, limits.Max()))] += order.Amount
 	}
-	var waits [protocol.Lanes]time.Duration
+	var waits, leastWaits [protocol.Lanes]time.Duration
 	for lane := range waits {
-		waits[lane] = queue.Wait(lane, 0) + c.overrun
+		waits[lane], leastWaits[lane] = queue.Wait(lane, 0)+c.overrun, queue.AtBest().Wait(lane, 0)+c.overrun
 	}
 	for _, order := range orders {
 		if err := c.checkMintRoom(queue.Total()); err != nil && !order.IgnoreQueue {
 			return err
 		}
-		if wait := waits[limits.LaneOf(min(order.Amount, limits.Max()))]; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
+		switch lane := limits.LaneOf(min(order.Amount, limits.Max())); {
+		case order.IgnoreQueue:
+		case transfer.Outlasts(leastWaits[lane], order.Lifetime):
 			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
-				"try again later, give it a longer lifetime of up to 26 hours, or ignore the queue", cause, wait.Round(time.Minute))
+				"try again later, give it a longer lifetime of up to 26 hours, or ignore the queue", cause, leastWaits[lane].Round(time.Minute))
+		case transfer.Outlasts(waits[lane], order.Lifetime):
+			return refuse("%w", errUnreadQueue)
 		}
 	}
 	return nil

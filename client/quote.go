@@ -83,6 +83,9 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 			return Quote{}, fmt.Errorf("%w (as of %s)", err, both.asOf().Blocks(c.deployment))
 		}
 		quote := found.quote(from, order)
+		if found.queue.AtBest().Wait(quote.Lane, order.Amount) != found.queue.Wait(quote.Lane, order.Amount) {
+			return Quote{}, errUnreadQueue
+		}
 		if order.Direction == protocol.Deposits && quote.Refusal == "" {
 			quote.Refusal, err = found.source.dollarStop(ctx, senders)
 			quote.Fits = quote.Fits && quote.Refusal == ""

@@ -1,20 +1,21 @@
 package client
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -134,21 +135,29 @@ func TestLargeDepositsThatCannotMoveKeepOutNoSmallOne(t *testing.T) {
 
 func TestNineLargeDepositsThatFitKeepOutNoSmallOne(t *testing.T) {
 	w := audittest.New(t, sender)
-	limits := w.Status(protocol.Brindle).Allowance.Limits
-	limits.Daily = uint64(4_000_000 * protocol.Unit)
-	limits.Burst = limits.Daily
-	w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(limits)))
-	for range 144 {
-		w.Send(protocol.Deposits, sender, sender, 25_000*protocol.Unit)
-	}
-	w.Relay()
-	// Of the room of 400,000, the first nine take 234,000, and the tenth cannot move.
-	for _, dollars := range append(slices.Repeat([]protocol.Amount{26_000}, 9), 250_000) {
-		w.Send(protocol.Deposits, sender, sender, dollars*protocol.Unit)
-	}
-	var found error
+	w.StallTheTenthLargeDeposit(sender)
 	if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
-		found = fmt.Errorf("5 dollars do not fit: %+v", quote)
+		t.Errorf("5 dollars do not fit: %+v", quote)
 	}
-	knownbug.Expect(t, "porter-7b", "do not fit", found)
+}
+
+type withoutLogs struct{ ethrpc.Client }
+
+func (withoutLogs) Logs(context.Context, ethereum.FilterQuery) ([]types.Log, error) {
+	return nil, errors.New("this node serves no logs")
+}
+
+func TestAWaitThatRestsOnUnreadDepositsIsNotTold(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.StallTheTenthLargeDeposit(sender)
+	c := clientOf(w, ethrpc.NewQuorum(withoutLogs{w.Ashgrove}), ethrpc.NewQuorum(w.Brindle))
+	if quote, err := c.Quote(t.Context(), protocol.Deposits, 5*protocol.Unit); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("the quote is %+v: %v", quote, err)
+	}
+	for dollars, isOpen := range map[protocol.Amount]bool{5: true, 250_000: false} {
+		err := c.CheckQueue(t.Context(), []Order{Deposit(creditor, dollars*protocol.Unit, "r")})
+		if !errors.Is(err, ErrRefused) || errors.Is(err, ErrCannotTell) != isOpen {
+			t.Errorf("%d dollars give %v", uint64(dollars), err)
+		}
+	}
 }

@@ -176,19 +176,24 @@ func (s *snapshot) hasDiverged(ctx context.Context, entry bridge.Queued) (bool, 
 	case cursor.Count == entry.Before.Count:
 		s.sentAtCursor[lane] = &entry.Before
 	default:
-		sent, err := s.source.positions.get(ctx, entryID{lane, cursor.Count}, func() (none protocol.Position, _ error) {
-			run, err := s.outboxLogs[lane].find(ctx, cursor.Count+1, 0)
-			if err != nil {
-				return none, err
-			}
-			return run.At(cursor.Count).Position, nil
-		})
+		sent, err := s.sentThrough(ctx, lane, cursor.Count)
 		if err != nil {
 			return false, fmt.Errorf("look at the front of the lane: %w", err)
 		}
-		s.sentAtCursor[lane] = &sent
+		s.sentAtCursor[lane] = &sent.Position
 	}
 	return *s.sentAtCursor[lane] != cursor, nil
+}
+
+// sentThrough returns a lane of the outbox as it was after so many entries. The lane must have more.
+func (s *snapshot) sentThrough(ctx context.Context, lane int, count uint64) (bridge.Tally, error) {
+	return s.source.tallies.get(ctx, entryID{lane, count}, func() (bridge.Tally, error) {
+		run, err := s.outboxLogs[lane].find(ctx, count+1, 0)
+		if err != nil {
+			return bridge.Tally{}, err
+		}
+		return run.At(count), nil
+	})
 }
 
 func (s *snapshot) sourceTx(tx common.Hash, block uint64, lane int) transfer.Tx {

@@ -32,13 +32,13 @@ type view struct {
 	// good only for sending.
 	isAlone bool
 
-	states    memo[struct{}, ledgerState]
-	rules     memo[struct{}, protocol.Confirmations]
-	funds     memo[common.Address, funds]
-	pages     memo[page, logged]
-	links     memo[common.Address, ChainEnd]
-	positions memo[entryID, protocol.Position] // of the outbox
-	headers   memo[uint64, ethrpc.Header]
+	states  memo[struct{}, ledgerState]
+	rules   memo[struct{}, protocol.Confirmations]
+	funds   memo[common.Address, funds]
+	pages   memo[page, logged]
+	links   memo[common.Address, ChainEnd]
+	tallies memo[entryID, bridge.Tally] // of the outbox
+	headers memo[uint64, ethrpc.Header]
 	// receipts has a *receipt by its transaction. One can take megabytes, so a read that a reorg interrupts keeps them for its next view.
 	receipts *sync.Map
 }

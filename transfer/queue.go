@@ -15,8 +15,6 @@ const (
 	deliveryMargin = 2 * time.Minute
 	// windowHours is the number of clock hours over which the contracts add up the daily cap.
 	windowHours = 25
-	// mostReadAhead is how many of a lane's transfers ReadAhead reads.
-	mostReadAhead = 8
 )
 
 // Queue is the value that is in flight in one direction, together with the caps of its destination.
@@ -28,7 +26,9 @@ type Queue struct {
 	First [protocol.Lanes]protocol.Amount
 	// Fitting, unless it is zero, is the value of a lane's transfers before the first for which it has no daily room.
 	Fitting [protocol.Lanes]protocol.Amount
-	Limits  protocol.LaneLimits
+	// Unread marks the lanes of which ReadAhead could not tell how far they move. They count with all of their room. See AtBest.
+	Unread [protocol.Lanes]bool
+	Limits protocol.LaneLimits
 
 	DailyCap, BurstCap protocol.Amount
 	Refill             time.Duration // how long the empty burst bucket takes to fill
@@ -59,27 +59,40 @@ func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
 	return time.Duration(min(max(burst, daily), math.MaxInt64/2))
 }
 
-// ReadAhead sets First and Fitting where only the exact amounts of a lane's next transfers can tell how far it moves.
-// amountOf counts them from 0, and returns 0 for one that it cannot read. The bounds then stand.
-func (q *Queue) ReadAhead(lane int, amountOf func(place uint64) protocol.Amount) {
+// ReadAhead sets First or Fitting for a lane that carries more than its daily room, in so many transfers. valueOf returns the value
+// of the first n of them. It is called about twice for each doubling of the number that fit, however many wait behind those.
+func (q *Queue) ReadAhead(lane int, count uint64, valueOf func(n uint64) (protocol.Amount, error)) error {
 	room := q.roomOf(lane)
-	if lane == 0 || q.First[lane] > room || room >= min(q.Sent[lane], mostReadAhead*q.Limits[lane]) {
-		return
+	if lane == 0 || q.First[lane] > room || room >= q.Sent[lane] {
+		return nil
 	}
-	var sum protocol.Amount
-	for place := range uint64(mostReadAhead) {
-		amount := amountOf(place)
-		if amount == 0 {
-			return
-		} else if place == 0 {
-			q.First[lane] = amount
+	var fitting protocol.Amount
+	for fit, tooMany := uint64(0), count; fit+1 < tooMany; {
+		n := min(2*fit+1, (fit+tooMany)/2)
+		switch value, err := valueOf(n); {
+		case err != nil:
+			q.Unread[lane] = true
+			return err
+		case value > room:
+			tooMany = n
+		default:
+			fit, fitting = n, value
 		}
-		if sum+amount > room {
-			q.Fitting[lane] = sum
-			return
-		}
-		sum += amount
 	}
+	if q.Fitting[lane] = fitting; fitting == 0 {
+		q.First[lane] = room + 1
+	}
+	return nil
+}
+
+// AtBest returns the queue as it is if no Unread lane can move. The true wait is between its Wait and that of q.
+func (q Queue) AtBest() Queue {
+	for lane, isUnread := range q.Unread {
+		if isUnread {
+			q.First[lane] = q.roomOf(lane) + 1
+		}
+	}
+	return q
 }
 
 // moving returns the part of a lane's InFlight that is not known to wait for daily room.

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"encoding/json"
+	"math/bits"
 	"os"
 	"testing"
 	"time"
@@ -70,6 +71,19 @@ func TestTheLeastThatALanesFirstTransferCanBe(t *testing.T) {
 	for count, want := range []protocol.Amount{0, 250_000 * protocol.Unit, protocol.DefaultLaneLimits[1] + 1} {
 		if got := LeastFirst(protocol.DefaultLaneLimits, 2, uint64(count), 250_000*protocol.Unit); got != want {
 			t.Errorf("of %d it is %s", count, got)
+		}
+	}
+}
+
+func TestReadAheadFindsWhatFitsWithoutReadingTheBacklog(t *testing.T) {
+	const each, count = 30, 1_000_000
+	for fit := range uint64(300) {
+		q := Queue{DailyRoom: []uint64{0, 0, fit*each + fit%each}}
+		q.Sent[2], q.InFlight[2] = each*count, each*count
+		reads := 0
+		must.NoError(t, q.ReadAhead(2, count, func(n uint64) (protocol.Amount, error) { reads++; return protocol.Amount(n * each), nil }))
+		if got := q.moving(2); got != protocol.Amount(fit*each) || reads > 2*bits.Len64(fit)+1 {
+			t.Errorf("where %d fit, %d reads find that %d moves", fit, reads, uint64(got))
 		}
 	}
 }

@@ -7,7 +7,7 @@ Test: go test ./client ./internal/services/api ./transfer -run 'ThatCannotMove|T
 
 **Cause.** Only a lane's first transfer was read. If that fitted, the lane was taken to spend all of its room.
 
-**Fix.** The Go client, the SDK and the API read up to eight, and count those before the first that cannot fit. If all eight fit, the lane still counts with all of its room ([porter-7b](porter-7b.md)).
+**Fix.** The Go client, the SDK and the API read up to eight, and count those before the first that cannot fit. [porter-7b](porter-7b.md) removed that bound.
 
 **Test.** They fail without the fix. The SDK shares the cases of `TestQueueWait`, and has `lanes.test.ts`. The original case now passes.
 

@@ -1,37 +1,76 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
-import { createClient, custom, encodeAbiParameters, encodeEventTopics, getAbiItem, toHex, zeroAddress, zeroHash } from 'viem'
+import {
+  concat,
+  createClient,
+  custom,
+  encodeAbiParameters,
+  encodeEventTopics,
+  getAbiItem,
+  toHex,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
 import type { Ledger } from '../src/client.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
+import { atBest, capWait } from '../src/model/queue.ts'
 import { readAhead } from '../src/reading/lanes.ts'
 import type { Status } from '../src/reading/ledger.ts'
 
-test('it reads the first transfer of a lane that may be stuck', async () => {
+const idle = { count: 0n, value: 0n }
+const sum = (amounts: number[]) => BigInt(amounts.reduce((total, amount) => total + amount, 0))
+
+/** Reads a largest lane with a room of 400, which has had some transfers in batches of two. */
+function read(amounts: number[], delivered: number, hasLogs = true): ReturnType<typeof readAhead> {
   const queued = getAbiItem({ abi: vaultAbi, name: 'Queued' })
   const [, , , ...fields] = queued.inputs
-  const logs = [90, 160, 140].map((amount, i) => ({
+  const tally = (count: number) => ({
+    count: BigInt(count),
+    value: sum(amounts.slice(0, count)),
+    blockNumber: BigInt(1000 * Math.ceil(count / 2)),
+    hash: zeroHash,
+  })
+  const logs = Array.from({ length: Math.ceil(amounts.length / 2) }, (_, i) => ({
     address: zeroAddress,
     blockNumber: toHex(1000 * (i + 1)),
     topics: encodeEventTopics({ abi: [queued], args: { lane: 2, chunk: 0n, sender: zeroAddress } }),
     data: encodeAbiParameters(fields, [
-      { count: BigInt(i), value: 0n, blockNumber: BigInt(1000 * i), hash: zeroHash },
-      toHex(1, { size: 28 }),
-      toHex(amount, { size: 25 }),
+      tally(2 * i),
+      toHex(2, { size: 28 }),
+      concat(amounts.slice(2 * i, 2 * i + 2).map((amount) => toHex(amount, { size: 25 }))),
     ]),
   }))
   const transport = custom({
     request: async ({ params: [{ fromBlock, toBlock }] }) =>
-      logs.filter(({ blockNumber }) => Number(blockNumber) >= Number(fromBlock) && Number(blockNumber) <= Number(toBlock)),
+      logs.filter(
+        ({ blockNumber }) => hasLogs && Number(blockNumber) >= Number(fromBlock) && Number(blockNumber) <= Number(toBlock),
+      ),
   })
-  const idle = { count: 0n, value: 0n }
   const status = {
     laneLimits: [1, 25, 250],
-    outbox: [idle, idle, { count: 3n, value: 390n, blockNumber: 3000n }],
-    cursors: [idle, idle, { count: 1n, value: 90n }],
-    allowance: { dailyRoom: [100n, 0n, 100n] },
+    outbox: [idle, idle, tally(amounts.length)],
+    cursors: [idle, idle, tally(delivered)],
+    allowance: { dailyRoom: [400n, 0n, 400n] },
   } as unknown as Status
-  const source = { bridge: zeroAddress, node: createClient({ transport }) } as unknown as Ledger
-  assert.deepEqual(await readAhead(source, status, status), { first: [0, 0, 160], fitting: [0, 0, 0] })
-  const undelivered = { ...status, cursors: [idle, idle, idle] } as unknown as Status
-  assert.deepEqual(await readAhead(source, status, undelivered), { first: [0, 0, 90], fitting: [0, 0, 90] })
+  return readAhead({ bridge: zeroAddress, node: createClient({ transport }) } as unknown as Ledger, status, status)
+}
+
+const amounts = [...Array<number>(9).fill(26), 250, 250, 30]
+
+test('it finds how much of a lane fits', async () => {
+  for (const [delivered, fitting] of [234, 208, 182, 156, 380, 354, 328, 302, 276, 250].entries()) {
+    const ahead = await read(amounts, delivered)
+    assert.deepEqual([ahead.fitting[2], ahead.unread[2]], [fitting, false], `after ${delivered}`)
+  }
+})
+
+test('it finds a lane that is stuck at its first transfer', async () => {
+  const { first, fitting } = await read([401, 30, 30], 0)
+  assert.deepEqual([first[2], fitting[2]], [401, 0])
+})
+
+test('a lane that the node does not show leaves the wait open', async () => {
+  const caps = { dailyCap: 4000, burstCap: 4000, refill: 1, burstRoom: [4000, 4000, 4000], limits: [1, 25, 250], now: 0 }
+  const queue = { ...caps, inFlight: [1, 0, 764], dailyRoom: [400, 0, 400], hourly: [3600], ...(await read(amounts, 0, false)) }
+  assert.deepEqual([capWait(atBest(queue), 0), capWait(queue, 0)], [0, 25 * 3600])
 })

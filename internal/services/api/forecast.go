@@ -1,8 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
@@ -48,20 +48,26 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	}
 }
 
-// readAhead gives a forecast the exact amounts of each lane's next transfers, where those matter.
-func (s *server) readAhead(ctx context.Context, direction protocol.Direction, f *forecast) (err error) {
+// readAhead tells a forecast how far each lane can move, where that matters.
+func (s *server) readAhead(ctx context.Context, direction protocol.Direction, f *forecast) error {
 	for lane, cursor := range f.Destination.Cursors {
-		f.queue.ReadAhead(lane, func(place uint64) (amount protocol.Amount) {
-			err = cmp.Or(err, s.read(ctx, func(snapshot *index.Snapshot) error {
-				if next, _ := snapshot.ByID(transfer.ID{Direction: direction, Lane: lane, Number: cursor.Count + 1 + place}); next != nil {
-					amount = next.Amount
-				}
-				return nil
-			}))
-			return amount
+		sent := f.Source.Outbox[lane].Count
+		err := f.queue.ReadAhead(lane, sent-min(sent, cursor.Count), func(n uint64) (value protocol.Amount, err error) {
+			var isKnown bool
+			err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+				value, isKnown, err = snapshot.ValueBefore(direction.Source(), lane, cursor.Count+n+1)
+				return err
+			})
+			if err == nil && !isKnown {
+				err = behindError(errors.New("a reorg has just changed the transfers in flight"))
+			}
+			return value - min(value, protocol.Amount(cursor.Value.Uint64())), err
 		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // delivery returns when a queued transfer should be delivered, or zero if that cannot be predicted. It counts from the

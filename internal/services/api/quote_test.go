@@ -43,3 +43,12 @@ func TestASmallDepositFitsBesideLargeOnesThatCannotMove(t *testing.T) {
 		})
 	}
 }
+
+func TestNineLargeDepositsThatFitKeepOutNoSmallOne(t *testing.T) {
+	r := startReplica(t)
+	r.StallTheTenthLargeDeposit(alice)
+	r.index()
+	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
+		t.Errorf("the quote is %+v", q)
+	}
+}

@@ -11,6 +11,8 @@ export type Queue = {
   first?: readonly number[]
   /** Unless it is zero, the value of a lane's transfers before the first for which it has no daily room. */
   fitting?: readonly number[]
+  /** The lanes of which it is not known how far they move. They count with all of their room. */
+  unread?: readonly boolean[]
   dailyCap: number
   burstCap: number
   refill: number
@@ -39,6 +41,12 @@ export function capWait(queue: Queue, lane: number): number {
   const inFlight = queue.inFlight.map((value, other) => (other < lane ? moving(queue, other) : value))
   const [burst, daily] = waits({ ...queue, inFlight }, lane)
   return Math.max(0, ...(daily > 0 ? waits(queue, lane) : [burst]))
+}
+
+/** The queue as it is if no unread lane can move. The true wait is between its wait and that of the queue. */
+export function atBest(queue: Queue): Queue {
+  const firstOf = (lane: number) => (queue.unread?.[lane] ? roomOf(queue, lane) + 1 : (queue.first?.[lane] ?? 0))
+  return { ...queue, first: queue.inFlight.map((_, lane) => firstOf(lane)) }
 }
 
 /** The daily room of a lane other than the first. */

@@ -7,7 +7,7 @@ import { fromUnits, toUnits } from '../model/amount.ts'
 import { checkRecipient, type End } from '../model/deployment.ts'
 import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
-import { capWait, outlasts, type Queue } from '../model/queue.ts'
+import { atBest, capWait, outlasts, type Queue } from '../model/queue.ts'
 import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
 import { inFlightOf, readAhead } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
@@ -122,12 +122,14 @@ export async function arrivalOf(
         inFlight.reduce((sum, value) => sum + value),
         there.head,
       )
-    admitWait(
-      there.head,
-      order,
-      overrun + (capWaits(there, inFlight.map(Number), ahead)[laneOf(outbox, order)] ?? 0),
-      `${ledger.name}'s caps`,
-    )
+    const [queue, lane] = [queueOf(there, inFlight.map(Number), ahead), laneOf(outbox, order)]
+    admitWait(there.head, order, overrun + capWait(atBest(queue), lane), `${ledger.name}'s caps`)
+    if (wouldExpire(order, overrun + capWait(queue, lane))) {
+      throw new CannotTellError(
+        `It is not known how long the caps would hold the deposit, because the node of ${source.name} does not show the logs of ` +
+          'those ahead of it. Try again, or use another node.',
+      )
+    }
   }
   return { destination: ledger && there && { ledger, ...there }, count, admit }
 }
@@ -151,8 +153,12 @@ async function tagOverrun(ledger: Ledger, { finalityTag }: Status, head: Head): 
   return Math.max(0, Number(head.timestamp - tagged.timestamp) - tagAllowance)
 }
 
-function admitWait(head: Head, { direction, ignoreQueue, lifetime }: Order, wait: number, culprit: string): void {
-  if (direction !== 'deposits' || ignoreQueue || !outlasts(wait, lifetime)) return
+function wouldExpire({ direction, ignoreQueue, lifetime }: Order, wait: number): boolean {
+  return direction === 'deposits' && !ignoreQueue && outlasts(wait, lifetime)
+}
+
+function admitWait(head: Head, order: Order, wait: number, culprit: string): void {
+  if (!wouldExpire(order, wait)) return
   refuse(
     head,
     'would_expire',
@@ -197,11 +203,10 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
   }
 }
 
-/** Returns the seconds for which the caps would hold the orders of each lane. */
-function capWaits({ status, hourly, head }: Destination, inFlight: number[], ahead: Pick<Queue, 'sent' | 'first'>): number[] {
+function queueOf({ status, hourly, head }: Destination, inFlight: number[], ahead: Pick<Queue, 'sent' | 'first'>): Queue {
   const { limits, burstRoom, dailyRoom } = status.allowance
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
-  const queue = {
+  return {
     ...caps,
     inFlight,
     ...ahead,
@@ -211,5 +216,4 @@ function capWaits({ status, hourly, head }: Destination, inFlight: number[], ahe
     hourly: hourly.map(Number),
     now: Number(head.timestamp),
   }
-  return inFlight.map((_, lane) => capWait(queue, lane))
 }

@@ -76,15 +76,19 @@ async function seriesIn(ledger: Ledger, owner: Address, ref: Hash, block: bigint
   return { payments: new Map(traces.map((trace) => [trace.ref, trace.payment])), before }
 }
 
-/** Returns the amount of a lane's entry, from a block in which the lane changed no earlier. It gives up after about a day's blocks. */
-export async function amountOfEntry(ledger: Ledger, lane: number, number: bigint, block: bigint): Promise<bigint | undefined> {
+/** Returns the value of a lane's first entries, from a block in which the lane changed no earlier. It gives up after about a day's blocks. */
+export async function valueThrough(ledger: Ledger, lane: number, count: bigint, block: bigint): Promise<bigint | undefined> {
   const [span, mostSteps] = [200n, 40]
   for (let [toBlock, step] = [block, 0]; step < mostSteps; step++) {
     const fromBlock = toBlock > span ? toBlock - span : 0n
     const query = { address: endsOf(ledger), event: queued, args: { lane }, fromBlock, toBlock, strict: true } as const
     const logs = await getLogs(ledger.node, query)
-    const holder = logs.filter(({ args }) => args.previous.count < number).pop()
-    if (holder) return paymentAt(holder.args.items, Number(number - 1n - holder.args.previous.count), zeroHash, holder).amount
+    const holder = logs.filter(({ args }) => args.previous.count <= count).pop()
+    if (holder) {
+      const { previous, items } = holder.args
+      const payments = Array.from({ length: Number(count - previous.count) }, (_, i) => paymentAt(items, i, zeroHash, holder))
+      return payments.reduce((value, { amount }) => value + amount, previous.value)
+    }
     if (!logs[0]) break
     toBlock = logs[0].args.previous.blockNumber
   }

@@ -127,3 +127,12 @@ func (t *session) markOf(number uint64) (word uint64, bit int) {
 	}
 	return number / protocol.ChunkSize, int(number % protocol.ChunkSize)
 }
+
+// ValueBefore returns the value of all of a lane's entries before one, if the index has that entry.
+func (s *Snapshot) ValueBefore(source protocol.Side, lane int, number uint64) (_ protocol.Amount, isKnown bool, _ error) {
+	sent, err := s.sent(source, lane, number)
+	if sent == nil {
+		return 0, false, err
+	}
+	return sent.Ahead, true, nil
+}
