@@ -74,14 +74,14 @@ func (l *ledger) checkCut(ctx context.Context) error {
 	return err
 }
 
-// noteEnds moves the cut to links that log what the recovery has cancelled, which would otherwise not outlive the database.
+// noteEnds moves the cut to links that log what the recovery has cancelled or voided, which would otherwise not outlive the database.
 func (l *ledger) noteEnds(ctx context.Context) error {
 	for after := int64(0); ; {
 		notes, last, err := l.Store.UnnotedEnds(ctx, after)
 		if err != nil || len(notes) == 0 {
 			return err
 		}
-		l.say("%s: logging the cancellations, and waiting until that is final.", l.name)
+		l.say("%s: logging the cancelled and voided payments, and waiting until that is final.", l.name)
 		if err := l.moveCut(ctx, notes...); err != nil {
 			return err
 		}

@@ -43,6 +43,9 @@ func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (lost []
 	accepted := oldest.UTC().Format(time.RFC3339)
 	ledgers[0].say("A queued payment was accepted at %s, so --new-since holds only for requests that are still to come.", accepted)
 	earlier, err := c.readLostOrphans(ctx, ledgers, known, "if no request was first sent before "+accepted+", give that as --new-since")
+	if lacksLogs(err) {
+		err = c.voidEarlier(ctx, ledgers[0].say, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +70,42 @@ func (l *ledger) passRepairs(ctx context.Context) error {
 // oldestUnsent returns when the oldest payment that the treasury has yet to send was accepted, or latest if that is earlier.
 func (c Config) oldestUnsent(ctx context.Context, latest time.Time) (time.Time, error) {
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		if !p.Sponsored && !p.Refill && (found == store.NotFound || found == store.Doubtful) && p.Created.Before(latest) {
+		if isUnsent(p, found) && p.Created.Before(latest) {
 			latest = p.Created
 		}
 		return nil
 	})
 	return latest, err
+}
+
+func isUnsent(p payments.Payment, found store.Finding) bool {
+	return !p.Sponsored && !p.Refill && (found == store.NotFound || found == store.Doubtful)
+}
+
+// voidEarlier ends the unsent payments from before NewSince, any of which may be an orphan of a repair whose logs are gone.
+// Other nodes may have those, so it ends none unless Cancel names all.
+func (c Config) voidEarlier(ctx context.Context, say func(string, ...any), cause error) error {
+	var listed []string
+	var hasUnlisted bool
+	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
+		switch {
+		case !isUnsent(p, found) || p.Speed == payments.Instant || !p.Created.Before(c.NewSince):
+		case c.isListed(p.IdempotencyKey):
+			listed = append(listed, p.IdempotencyKey)
+		default:
+			hasUnlisted = true
+			say("queued before that, and perhaps delivered: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+		}
+		return nil
+	})
+	if err == nil && hasUnlisted {
+		return fmt.Errorf("%w; if no node has the logs, add the keys above to the file of --cancel, which voids those payments", cause)
+	}
+	for i := 0; i < len(listed) && err == nil; i++ {
+		say("WARNING: %q is older than a repair whose logs the nodes lack, so it is voided, not cancelled: it may have been delivered.", listed[i])
+		err = c.Store.EndDoubtful(ctx, store.IDOf(listed[i]), store.BeforeUnreadRepair)
+	}
+	return err
 }
 
 // readLostOrphans returns those of the repairs since a time. The advice is for when the nodes cannot show these.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type Config struct {
 // Run stops the gateway from accepting and sealing, recovers both ledgers, and lets it go on. Replicas may be running.
 // If Run is interrupted, the next call carries on from where it was.
 func Run(ctx context.Context, config Config) error {
+	config.Cancel = slices.Compact(slices.Sorted(slices.Values(config.Cancel)))
 	var printing sync.Mutex
 	say := func(format string, args ...any) {
 		printing.Lock()

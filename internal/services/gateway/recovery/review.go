@@ -38,16 +38,10 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		}
 	}
 
-	unwanted := slices.Compact(slices.Sorted(slices.Values(c.Cancel)))
-	isUnwanted := func(key string) bool {
-		_, is := slices.BinarySearch(unwanted, key)
-		return is
-	}
 	var cancelled, voided, left int
 	var ended, doubtful []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		both := store.Spellings(p.IdempotencyKey)
-		isListed := isUnwanted(both[0]) || isUnwanted(both[1])
+		isListed := c.isListed(p.IdempotencyKey)
 		if found == store.Ended {
 			if ended = append(ended, store.IDOf(p.IdempotencyKey)); isListed {
 				cancelled++
@@ -74,7 +68,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if isListed && found == store.Doubtful {
 			voided++
 			say("WARNING: %q is like a payment that a repair has let stand, so it is voided, not cancelled: %s may have reached %s.", p.IdempotencyKey, p.Amount, p.Recipient)
-			return c.Store.EndDoubtful(ctx, store.IDOf(p.IdempotencyKey))
+			return c.Store.EndDoubtful(ctx, store.IDOf(p.IdempotencyKey), store.LikeLostOrphan)
 		}
 		if isListed {
 			cancelled++
@@ -93,11 +87,11 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 	if err != nil {
 		return err
 	}
-	if len(unwanted) > 0 {
+	if len(c.Cancel) > 0 {
 		if err := witness.noteEnds(ctx); err != nil {
 			return err
 		}
-		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(unwanted)-cancelled-voided)
+		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(c.Cancel)-cancelled-voided)
 		say("A customer's order may yet end as paid or voided. Pay by another way only once the API shows it as cancelled.")
 	}
 	if left > 0 && !c.PayQueued {
@@ -107,10 +101,24 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		err = c.Store.EndRecovered(ctx, ended[i])
 	}
 	for i := 0; i < len(doubtful) && err == nil; i++ {
-		err = c.Store.EndDoubtful(ctx, doubtful[i])
+		err = c.Store.EndDoubtful(ctx, doubtful[i], store.LikeLostOrphan)
+	}
+	if err == nil && len(doubtful) > 0 {
+		err = witness.noteEnds(ctx)
 	}
 	return err
 }
+
+// isListed reports whether Cancel, which Run has sorted, has a key in either spelling.
+func (c Config) isListed(key string) bool {
+	both := store.Spellings(key)
+	return slices.ContainsFunc(both[:], func(spelling string) bool {
+		_, is := slices.BinarySearch(c.Cancel, spelling)
+		return is
+	})
+}
+
+func lacksLogs(err error) bool { return errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err) }
 
 // each visits the payments that have a status, and says of each whether the recovery has found it on a ledger.
 func (c Config) each(ctx context.Context, status payments.Status, visit func(_ payments.Payment, found store.Finding) error) error {
@@ -152,7 +160,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 				switch {
 				case errors.Is(err, client.ErrRefused): // It is an unused reference that no client would pay.
 					return nil
-				case errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err): // It stays queued, and the ledger will not pay it twice.
+				case lacksLogs(err): // It stays queued, and the ledger will not pay it twice.
 					_, err = fmt.Fprintf(c.Out, "WARNING: the order of %q may have been paid, but the nodes lack the logs that would show it: %v\n", p.IdempotencyKey, err)
 					return err
 				case err != nil:

@@ -130,16 +130,26 @@ func (lost lostOrphans) check(c *candidate, made foundByTag) error {
 	return lost.doubt(c.Payment)
 }
 
-// EndDoubtful voids a queued payment for which Findings gives Doubtful.
-func (s *Store) EndDoubtful(ctx context.Context, id ID) error {
+// Doubt says why a queued payment may have been delivered.
+type Doubt string
+
+// The doubts.
+const (
+	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
+	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
+)
+
+// EndDoubtful voids a queued payment, and asks for its note.
+func (s *Store) EndDoubtful(ctx context.Context, id ID, why Doubt) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
 		if err != nil || t.slot(p.Seq).stage != queued && t.slot(p.Seq).stage != deferred {
 			return err
 		}
-		return t.restoreOrphan(p, payments.Progress{Status: payments.Voided, Reason: payments.Reason{
-			Code:    "void_unknown",
-			Message: "A repair has let stand a transfer like this one, and the database has lost whose it was. Ask the recipient before you pay again.",
-		}})
+		reason := payments.Reason{Code: "void_unknown", Message: string(why) + " Ask the recipient before you pay again."}
+		if err := t.restoreOrphan(p, payments.Progress{Status: payments.Voided, Reason: reason}); err != nil {
+			return err
+		}
+		return t.noteOrphans([]int64{p.Seq})
 	})
 }

@@ -79,12 +79,13 @@ func (s *Store) NotedOwners(ctx context.Context, orders []Payment) (map[int64]bo
 // MaxOrderLife is how far ahead the deadline of an order may be when it is accepted.
 const MaxOrderLife = 24 * time.Hour
 
-// FirstAccepted returns a time before which none of some orders was accepted. After a recovery, that may have been in the data that was lost.
+// FirstAccepted returns a time before which none of some orders was accepted. After a recovery, that may have been in the data that was lost,
+// however late the order comes back.
 func (s *Store) FirstAccepted(ctx context.Context, orders []Payment) (time.Time, error) {
 	return reading(ctx, s, func(t *session) (time.Time, error) {
 		var times []time.Time
 		for _, p := range orders {
-			if times = append(times, p.Created); t.state.RecoveredAt != 0 {
+			if times = append(times, p.Created); t.state.CutBlocks[Witness] != 0 {
 				times = append(times, time.Unix(int64(p.Request.Order.ValidBefore), 0).Add(-MaxOrderLife))
 			}
 		}
