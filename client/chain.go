@@ -29,9 +29,11 @@ type Chain struct {
 	ledger *endpoint
 	key    Key
 	grown  chan struct{}
+	seat   *seat // or nil
 
 	mu        sync.Mutex
 	end       LinkHash
+	ran       LinkHash     // the ledger's last link when it was last read
 	open      []*openBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
 	yielding  *openBatch   // the last that GiveWay covers
 	trouble   error
@@ -184,6 +186,9 @@ func (ch *Chain) standing(ctx context.Context, at *view) (open []*openBatch, don
 	if err != nil {
 		return nil, 0, err
 	}
+	ch.mu.Lock()
+	ch.ran = last.Hash
+	ch.mu.Unlock()
 	if last.Hash == end {
 		return open, len(open), nil
 	}

@@ -43,6 +43,8 @@ type CheckOptions struct {
 	Instant bool
 	// Reserve is how much of the sender's balance the orders must leave.
 	Reserve protocol.Amount
+
+	seat *seat // nil for orders that have had their room
 }
 
 // Checked is the result of Check.
@@ -64,6 +66,8 @@ func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
 // every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
 // ErrRefused if the bridge is paused or not open, or the issuer of the ledger's token has stopped the bridge or the sender.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
+	options.seat = ch.seat
+	options.seat.begin()
 	at, pending, err := ch.look(ctx)
 	if err != nil {
 		return checked, err
@@ -116,7 +120,7 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 	if err := found.views.behind(); err != nil {
 		return nil, err
 	}
-	j := judgement{conditions: found, from: from, isInstant: options.Instant, left: found.funds[from].balance}
+	j := judgement{conditions: found, seat: options.seat, from: from, isInstant: options.Instant, left: found.funds[from].balance}
 	j.left -= min(j.left, options.Reserve)
 	for _, b := range ahead {
 		for i := 0; i < len(b.Orders) && at.side == protocol.Ashgrove; i++ {
@@ -167,6 +171,7 @@ func (v *view) lookUpTexts(ctx context.Context, texts map[int]claim) (asked []cl
 // judgement admits one sender's orders in turn. Each uses up funds, and room in the caps.
 type judgement struct {
 	*conditions
+	seat      *seat
 	from      common.Address
 	isInstant bool
 	left      protocol.Amount
@@ -192,10 +197,9 @@ func (j *judgement) admit(order Order) (Obstacle, error) {
 		return FundsShort, err
 	}
 	if !j.isInstant {
-		if err := j.checkQueue([]Order{order}); err != nil {
+		if err := j.seat.take(j.conditions, order); err != nil {
 			return CapsFull, err
 		}
-		j.takeRoom(order.Amount)
 	}
 	j.left -= order.Amount
 	return "", nil

@@ -23,6 +23,7 @@ type Sponsor struct {
 	payer     Key
 	direction protocol.Direction
 	inquests  inquests
+	seat      *seat    // or nil
 	unsent    sync.Map // since when a *carriage has been unable to send
 
 	mu      sync.Mutex

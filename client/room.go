@@ -9,6 +9,7 @@ import (
 // capRoom judges signed deposits that are sent at the same time against the caps, each behind those before it.
 type capRoom struct {
 	mu    sync.Mutex
+	seat  *seat
 	ahead []protocol.Amount // on their way, and not yet counted in found
 	found *conditions       // as first read, when none had been sent
 }
@@ -31,11 +32,10 @@ func (r *capRoom) take(s *submission) {
 		if o.hasRoom {
 			continue
 		}
-		if err := r.found.checkQueue([]Order{o.Order}); err != nil {
+		if err := r.seat.take(r.found, o.Order); err != nil {
 			o.refusal, o.obstacle = r.found.dated(err), CapsFull
 		} else {
 			o.hasRoom = true
-			r.found.takeRoom(o.Amount)
 		}
 	}
 }
@@ -45,15 +45,20 @@ func (s *Sponsor) room() *capRoom {
 	if s.direction != protocol.Deposits {
 		return nil
 	}
+	s.seat.begin()
+	return &capRoom{seat: s.seat, ahead: s.pending()}
+}
+
+// pending returns the amounts of the orders that are expected in a coming block.
+func (s *Sponsor) pending() (amounts []protocol.Amount) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	room := new(capRoom)
 	for _, offers := range s.carried {
 		for _, o := range offers {
 			if o.isPending.Load() {
-				room.ahead = append(room.ahead, o.order.Amount)
+				amounts = append(amounts, o.order.Amount)
 			}
 		}
 	}
-	return room
+	return amounts
 }

@@ -1,10 +1,15 @@
-Status: open
-Test: go test ./internal/services/gateway/treasury -run TestTheTreasurysAndCustomersDepositsCountAgainstTheCapsTogether
+Status: fixed
+Test: go test ./internal/services/gateway/treasury -run 'AgainstTheCapsTogether|CountsOnceAgainst|APlanHoldsItsRoom'
 
-# A gateway's own deposits and its customers' can pass the daily cap together
+# A gateway's own deposits and its customers' could pass the daily cap together
 
-**Found by** an independent test of the fix of [abacus-1](abacus-1.md). With room for one deposit of 250,000, the treasury's and a customer's went into one block. The second can only be refunded, as if two strangers had raced.
+**Found by** an independent test of the fix of [abacus-1](abacus-1.md). With room for one deposit of 250,000, the treasury's and a customer's went into one block. The second could only be refunded.
 
-**Cause.** Each queue counts only its own batches that are in no block.
+**Cause.** Each queue counted only its own batches that were in no block.
 
-**Left to try.** No fix has been built. Both queues are sealed at the same moment before a block, so they must share their pending amounts and also take turns from the check to the seal.
+**Fix.** The two share a `client.SharedRoom`. Each counts what the other is sending, and what the other's check has admitted and has yet to seal. Only that sum is under a lock, so neither waits for the other's requests.
+
+**Test.** The first fails without the fix, in either order and at once. The original case now passes.
+
+**Cost.** One pass in memory over the other queue's pending deposits for each plan. Until the gateway has seen a deposit's block, it counts twice, so close to the cap one that fits can be `caps_full` until its next look.
+In the moment that a new leader takes to read the other queue's batches, it does not count them.

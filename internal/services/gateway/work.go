@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
@@ -75,9 +76,10 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		Store: db, Client: r.bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
 		Screen: screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			carriers, err := payer.Carriers(term)
+			room := new(client.SharedRoom)
+			carriers, err := payer.Carriers(term, room)
 			for _, direction := range protocol.Directions {
-				carriers = append(carriers, sponsor.New(r.bridge, db, r.sponsorKey, direction, r.Log))
+				carriers = append(carriers, sponsor.New(r.bridge, db, r.sponsorKey, direction, room, r.Log))
 			}
 			return carriers, err
 		},

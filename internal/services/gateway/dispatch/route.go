@@ -33,6 +33,12 @@ type Plan struct {
 	Waiting payments.Reason
 }
 
+// Reserver is a Carrier whose plans hold room that another Carrier could use.
+type Reserver interface {
+	// EndPlan is called after each Plan, once its batches have been given to Carry, or it has been dropped.
+	EndPlan()
+}
+
 // Explainer is a Carrier that can say why the ledger does not take a member of a batch.
 type Explainer interface {
 	// Obstacle returns the zero Reason if the member is expected in a block. It is called from any goroutine.

@@ -130,6 +130,9 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 			return q.failure
 		}
 	}
+	if reserver, is := q.carriers[q.route].(Reserver); is {
+		defer reserver.EndPlan()
+	}
 	plan, err := q.plan(ctx, queued, allowed, verdicts)
 	if len(unasked) > 0 {
 		plan.Waiting = cmp.Or(plan.Waiting, forHook)

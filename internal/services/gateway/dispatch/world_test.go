@@ -75,10 +75,11 @@ func (w *world) start(name string) *replica {
 	d := dispatch.New(dispatch.Options{
 		Store: db, Client: c, Replica: name, Screen: w.screen, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) (carriers []dispatch.Carrier, err error) {
+			room := new(client.SharedRoom)
 			if !w.lacksTreasury {
-				carriers, err = own.Carriers(ctx)
+				carriers, err = own.Carriers(ctx, room)
 			}
-			return append(carriers, sponsor.New(c, db, company, protocol.Deposits, log), sponsor.New(c, db, company, protocol.Payouts, log)), err
+			return append(carriers, sponsor.New(c, db, company, protocol.Deposits, room, log), sponsor.New(c, db, company, protocol.Payouts, room, log)), err
 		},
 	})
 	ctx, stop := context.WithCancel(w.Context())

@@ -66,9 +66,10 @@ func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, scre
 	d := dispatch.New(dispatch.Options{
 		Store: p.Store, Client: p.Client, Replica: folder, Screen: screen, Followed: p.Books.Keep, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			carriers, err := account.Carriers(ctx)
+			room := new(client.SharedRoom)
+			carriers, err := account.Carriers(ctx, room)
 			for _, direction := range sponsored {
-				carriers = append(carriers, sponsor.New(p.Client, p.Store, Treasury, direction, log))
+				carriers = append(carriers, sponsor.New(p.Client, p.Store, Treasury, direction, room, log))
 			}
 			return carriers, err
 		},

@@ -63,6 +63,9 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	return plan, err
 }
 
+// EndPlan implements dispatch.Reserver.
+func (c *Carrier) EndPlan() { c.sponsor.EndPlan() }
+
 func memberOf(p *store.Payment) store.Member {
 	order := p.Request.Order
 	return store.Member{

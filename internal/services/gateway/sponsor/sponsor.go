@@ -33,14 +33,15 @@ type Carrier struct {
 	passedOver sync.Map // a payments.Reason, by Seq
 }
 
-// New returns a Carrier for one term of the lease. The key pays for gas and fees.
-func New(c *client.Client, db *store.Store, key client.Key, direction protocol.Direction, log *slog.Logger) *Carrier {
-	route := store.SponsoredBurns
+// New returns a Carrier for one term of the lease. The key pays for gas and fees. Deposits share the room with the treasury's.
+func New(c *client.Client, db *store.Store, key client.Key, direction protocol.Direction, room *client.SharedRoom, log *slog.Logger) *Carrier {
+	route, sponsor := store.SponsoredBurns, c.NewSponsor(key, direction)
 	if direction == protocol.Deposits {
 		route = store.SponsoredDeposits
+		sponsor.Share(room)
 	}
 	return &Carrier{
-		client: c, sponsor: c.NewSponsor(key, direction), store: db, route: route,
+		client: c, sponsor: sponsor, store: db, route: route,
 		log: log.With("route", route.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
 	}
 }

@@ -111,6 +111,9 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	return plan, nil
 }
 
+// EndPlan implements dispatch.Reserver.
+func (c *carrier) EndPlan() { c.chain.EndPlan() }
+
 // planFirstLink has an empty batch run, unless it finds that the treasury has a link.
 //
 // SECURITY: only a link tells clients that an account pays texts instantly, so that they must look them up and cancel them on Brindle too.

@@ -38,7 +38,8 @@ func New(config Config) *Treasury {
 }
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.
-func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
+// The room is that of the term's deposits.
+func (t *Treasury) Carriers(term context.Context, room *client.SharedRoom) ([]dispatch.Carrier, error) {
 	// A term often begins because the database has failed over. If this cannot look, Watch reports it.
 	checking, cancel := context.WithTimeout(term, checkEvery)
 	defer cancel()
@@ -54,6 +55,7 @@ func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
 		}
 		both[side] = &carrier{Treasury: t, side: side, chain: t.config.Client.NewChain(t.config.Key, side, end)}
 	}
+	both[protocol.Ashgrove].chain.Share(room)
 	for _, c := range both {
 		go c.chain.Run(term)
 		go c.reportTrouble(term)

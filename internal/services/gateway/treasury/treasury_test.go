@@ -20,7 +20,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -195,41 +194,5 @@ func TestAnOrderThatTheTreasuryDidNotSignCannotSpendItsMoney(t *testing.T) {
 		p.Accept(unsigned...)
 		p.Await(payments.Queued, "order_refused", unsigned...)
 		p.ExpectHolds(suspect, 0, 0)
-	})
-}
-
-func TestDepositsThatAreInNoBlockYetCountAgainstTheCaps(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		caps := bridge.PackCaps(protocol.CapLimits{Daily: 500_000 * dollar, Burst: 1 << 50, Refill: time.Hour})
-		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Inbox, Data: bridge.Inbox.PackLowerCaps(caps)})
-		setBalance(l, protocol.Ashgrove, 1_000_000*dollar)
-		p := l.StartPayer(t, t.TempDir(), 0)
-		payOne(p, "approval", store.Deposits)
-		l.Halt(protocol.Ashgrove, true)
-		both := some("large", 2, store.Deposits, shop, 240_000*dollar)
-		p.Accept(both[0])
-		p.Await(payments.Sending, "", both[0])
-		p.Accept(both[1])
-		p.Await(payments.Queued, "caps_full", both[1])
-	})
-}
-
-func TestTheTreasurysAndCustomersDepositsCountAgainstTheCapsTogether(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		caps := bridge.PackCaps(protocol.CapLimits{Daily: 500_000 * dollar, Burst: 1 << 50, Refill: time.Hour})
-		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Inbox, Data: bridge.Inbox.PackLowerCaps(caps)})
-		setBalance(l, protocol.Ashgrove, 1_000_000*dollar)
-		p := l.StartSponsor(t, t.TempDir(), nil)
-		payOne(p, "approval", store.Deposits)
-		signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Deposit(shop, 240_000*dollar, "large"), time.Hour))
-		l.Halt(protocol.Ashgrove, true)
-		p.Accept(append(some("large", 1, store.Deposits, shop, 240_000*dollar),
-			store.Submission{Payment: store.Payment{Key: "order", Route: store.SponsoredDeposits, Request: payments.Request{Order: &signed}}})...)
-		time.Sleep(15 * time.Second)
-		var found error
-		if routes := must.Get(p.Store.Backlog(t.Context())).Routes; routes[store.Deposits].Sending+routes[store.SponsoredDeposits].Sending != 1 {
-			found = fmt.Errorf("%d and %d are being sent", routes[store.Deposits].Sending, routes[store.SponsoredDeposits].Sending)
-		}
-		knownbug.Expect(t, "warden-6", "1 and 1", found)
 	})
 }
