@@ -91,7 +91,14 @@ type lostKey struct {
 	sourceEpoch uint64
 }
 
+// clockSkew is how far ahead the clock that gave a NewSince may be.
+const clockSkew = 5 * time.Minute
+
 func (s *snapshot) lostSince(ctx context.Context, since time.Time) (Lost, error) {
+	// SECURITY: such a time would also lift the doubt from repairs that follow this very attempt.
+	if now := max(time.Now().Unix(), int64(s.destination.head.Time)); since.After(time.Unix(now, 0).Add(clockSkew)) {
+		return Lost{}, refuse("--new-since (NewSince in Go) is in the future: %s. Give a time before which the payment was not sent", since.UTC().Format(time.RFC3339))
+	}
 	if s.outbox.Epoch > s.inbox.Epoch && s.destination.behind != nil { // Its nodes may be from before the repair.
 		return Lost{}, s.destination.behind
 	} else if s.inbox.Epoch == 0 {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,13 @@ func TestAnOrderLikeALostTransferIsRefusedUnlessItIsNew(t *testing.T) {
 			err := c.preflight(t.Context(), at, &payment{from: tried.from, orders: []Order{order}, isSigned: tried.isSigned})
 			if (err != nil) != tried.isRefused || err != nil && (!errors.Is(err, ErrRefused) || !errors.Is(err, ErrMayHaveArrived)) {
 				t.Errorf("in %s, %s gives %v", direction, name, err)
+			}
+			quote := must.Get(c.QuoteOrder(t.Context(), tried.from, order))
+			if !tried.isSigned && (quote.Fits == tried.isRefused || err != nil && !strings.HasSuffix(err.Error(), ": "+quote.Refusal)) {
+				t.Errorf("in %s, %s has the quote %+v", direction, name, quote)
+			}
+			if order.Reference = ""; !must.Get(c.QuoteOrder(t.Context(), tried.from, order)).Fits {
+				t.Errorf("in %s, %s does not fit under a new reference", direction, name)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ type Order struct {
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
 	// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
-	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time.
+	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
 	// It is not in the JSON, which a sponsor gets, so store it beside that.
 	NewSince time.Time `json:"-"`
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -86,10 +87,15 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if found.queue.AtBest().Wait(quote.Lane, order.Amount) != found.queue.Wait(quote.Lane, order.Amount) {
 			return Quote{}, errUnreadQueue
 		}
-		if order.Direction == protocol.Deposits && quote.Refusal == "" {
-			quote.Refusal, err = found.source.dollarStop(ctx, senders)
-			quote.Fits = quote.Fits && quote.Refusal == ""
+		if quote.Refusal == "" && ReferenceOf(order) != (Reference{}) { // An unknown sender is like no lost transfer's.
+			if err = found.checkNotLost(ctx, cmp.Or(from, common.MaxAddress), []Order{order}); errors.Is(err, ErrRefused) {
+				quote.Refusal, err = reasonOf(err).Error(), nil
+			}
 		}
+		if err == nil && order.Direction == protocol.Deposits && quote.Refusal == "" {
+			quote.Refusal, err = found.source.dollarStop(ctx, senders)
+		}
+		quote.Fits = quote.Fits && quote.Refusal == ""
 		return quote, err
 	})
 }

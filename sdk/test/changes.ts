@@ -171,6 +171,7 @@ const scenes: Record<string, () => Promise<void>> = {
         mayHaveArrived,
       )
       await assert.rejects(send(later, { account, order: { ...order, newSince: 'May' } }), { code: 'invalid_request' })
+      await assert.rejects(send(later, { account, order: { ...order, newSince: '2999-01-01' } }), /in the future/)
       assert.deepEqual(await spent(), [0, 0])
 
       await send(later, { account, order: other })

@@ -241,3 +241,20 @@ func TestARunEndsIfARepairedReorgRemovedWhatItsGatewayPaid(t *testing.T) {
 		o.pay("ANA,5,a\n", Unknown)
 	})
 }
+
+func TestATimeThatIsStillToComeIsNoWordThatAPaymentIsNew(t *testing.T) {
+	inOffice(t, func(o *office) {
+		order := client.Deposit(common.HexToAddress(ana), 5*dollar, "a")
+		o.NewSince = time.Now().Add(time.Hour)
+		o.refuses("ANA,5,a\n", "in the future")
+		order.NewSince = o.NewSince
+		_, err := o.Bridge.Send(o.ctx, clerk, order)
+		expectRefusal(o.t, err, "in the future")
+
+		o.NewSince = time.Now().Add(time.Minute) // Another machine's clock may be a little ahead.
+		o.payAndLose("ANA,5,a\n")
+		o.forget()
+		o.NewSince = order.NewSince
+		o.refuses("ANA,5,a\n", "in the future")
+	})
+}
