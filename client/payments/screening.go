@@ -15,6 +15,7 @@ type Screening struct {
 }
 
 // Candidate is a queued payment that is about to be sent. The hook may be asked about it more than once.
+// While other requests hang, that may be after it has been allowed and sent, and the decision is then ignored.
 type Candidate struct {
 	ID             string             `json:"id"`
 	IdempotencyKey string             `json:"idempotency_key"`

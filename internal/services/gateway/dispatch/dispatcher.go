@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -46,6 +47,7 @@ type Dispatcher struct {
 	isLeader  atomic.Bool
 	gaveWayAt atomic.Pointer[time.Time]
 	startedAt time.Time
+	sample    atomic.Pointer[payments.Candidate]             // a payment that the hook has allowed lately, or nil
 	reachedAt [len(protocol.Sides)]atomic.Pointer[time.Time] // when each ledger last showed a current block
 }
 

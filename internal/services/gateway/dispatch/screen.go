@@ -47,9 +47,10 @@ type screen struct {
 type round struct {
 	allowed  []int64
 	verdicts []store.Verdict
-	suspects []store.Payment // of the requests that a working hook has failed
-	err      error           // of a request that failed
-	isDown   bool            // The hook answers nothing, so that request's payments have no verdict.
+	sample   *payments.Candidate // one of those that are allowed, or nil
+	suspects []store.Payment     // of the requests that a working hook has failed
+	err      error               // of a request that failed
+	isDown   bool                // The hook answers nothing, so that request's payments have no verdict.
 }
 
 // sift returns the payments that may go, in order, the verdicts on those that may not, and those that the hook must be asked about,
@@ -184,6 +185,9 @@ func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
 		switch d := byID[p.ShownID().String()]; d.Action {
 		case payments.Allow:
 			r.allowed = append(r.allowed, p.Seq)
+			if r.sample == nil {
+				r.sample = new(candidateOf(p))
+			}
 			continue
 		case payments.Deny:
 			if verdict.Reason = screened(store.Denied, d.Message, "The screening hook denied it."); p.Request.Order != nil {

@@ -33,7 +33,7 @@ var (
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	var queues []*queue
 	for _, route := range carrier.Routes() {
-		allowed, alone := approvals{}, newSuspects(l.options.Screen, &l.tasks)
+		allowed, alone := approvals{}, newSuspects(l.options.Screen, &l.sample, &l.tasks)
 		fresh, deferred := l.newQueue(route, allowed, alone), l.newQueue(route, allowed, alone)
 		deferred.fresh, queues = fresh, append(queues, fresh, deferred)
 	}

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/client/payments"
@@ -34,9 +36,11 @@ const (
 // An asker starts with one payment, takes twice as many after each answer, and ends at a failure. So a hook that is back gets few
 // and long lists. A request that hangs starts two more askers, so payments on which the hook hangs hold up no others for long.
 type suspects struct {
-	ask   Screener
-	tasks *sync.WaitGroup
-	pace  *rate.Limiter
+	ask     Screener
+	tasks   *sync.WaitGroup
+	pace    *rate.Limiter
+	sample  *atomic.Pointer[payments.Candidate]
+	probing singleflight.Group
 
 	mu            sync.Mutex
 	untried, bad  line                // The bad ones have failed alone.
@@ -61,9 +65,9 @@ type answer struct {
 	released []store.Payment // those of its payments that are not back in their line
 }
 
-func newSuspects(ask Screener, tasks *sync.WaitGroup) *suspects {
+func newSuspects(ask Screener, sample *atomic.Pointer[payments.Candidate], tasks *sync.WaitGroup) *suspects {
 	return &suspects{
-		ask: ask, tasks: tasks, pace: rate.NewLimiter(startsPerSecond, startsPerSecond),
+		ask: ask, sample: sample, tasks: tasks, pace: rate.NewLimiter(startsPerSecond, startsPerSecond),
 		untried: line{least: 2, most: startsPerSecond * int(hookTimeout/time.Second)}, bad: line{least: 1, most: mostRetries},
 		isInHand: map[int64]bool{}, failedAloneAt: map[int64]time.Time{},
 	}
@@ -78,7 +82,14 @@ func (s *suspects) takeIn(ctx context.Context, ended round) {
 		s.hung = 0
 		s.mu.Unlock()
 	}
+	s.keepSample(ended)
 	s.offer(ctx, ended.suspects)
+}
+
+func (s *suspects) keepSample(ended round) {
+	if ended.sample != nil {
+		s.sample.Store(ended.sample)
+	}
 }
 
 // offer has the hook asked about some suspects, and returns at once.
@@ -127,7 +138,7 @@ func (s *suspects) try(ctx context.Context, l *line, size int) int {
 	began := time.Now()
 	open, end := context.WithCancel(ctx)
 	s.tasks.Go(func() {
-		if s.hangs(open, began) {
+		if s.hangs(ctx, open, began) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.hung, s.hungAt = s.hung+1, time.Now()
@@ -138,6 +149,7 @@ func (s *suspects) try(ctx context.Context, l *line, size int) int {
 	})
 	got := answer{s.ask.round(ctx, asked), asked}
 	end()
+	s.keepSample(got.round)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -154,15 +166,31 @@ func (s *suspects) try(ctx context.Context, l *line, size int) int {
 	return 2 * len(asked)
 }
 
-// hangs waits until a request has ended, or is overdue and yet the hook answers an empty list, as it does not while all its workers are busy.
-func (s *suspects) hangs(open context.Context, began time.Time) bool {
+// hangs waits until a request has ended, or is overdue and yet the hook answers others.
+func (s *suspects) hangs(ctx, open context.Context, began time.Time) bool {
 	for wait := leastPatience; wait > 0; wait = s.patience() - time.Since(began) {
 		if !service.Sleep(open, wait) {
 			return false
 		}
 	}
-	_, err := s.ask(open, []payments.Candidate{})
-	return err == nil && open.Err() == nil && time.Since(began) >= s.patience()
+	return s.answersOthers(ctx) && open.Err() == nil && time.Since(began) >= s.patience()
+}
+
+// answersOthers asks again about a payment that the hook has allowed, and ignores the decision. Its callers share one request.
+// An empty list is second best, since a hook that hangs on every payment may still answer that.
+func (s *suspects) answersOthers(ctx context.Context) bool {
+	_, err, _ := s.probing.Do("", func() (any, error) {
+		sample, began := s.sample.Load(), time.Now()
+		if sample == nil {
+			return s.ask(ctx, []payments.Candidate{})
+		}
+		_, err := s.ask(ctx, []payments.Candidate{*sample})
+		if time.Since(began) < leastPatience { // It may refuse a payment that has been sent.
+			err = nil
+		}
+		return nil, err
+	})
+	return err == nil
 }
 
 // patience is how long a request may take. It grows with the queue of a hook that has too much to do.

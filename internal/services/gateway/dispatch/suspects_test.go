@@ -140,6 +140,49 @@ func TestAHookWithFewWorkersIsNotSwampedAfterAShortFault(t *testing.T) {
 	}
 }
 
+// startWith has one payment allowed and sent, before a hook takes over.
+func (w *world) startWith(later func() dispatch.Screener) {
+	var hook atomic.Pointer[dispatch.Screener]
+	hook.Store(new(dispatch.Screener(screenBy(func(payments.Candidate) payments.Action { return payments.Allow }))))
+	w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+		return (*hook.Load())(ctx, candidates)
+	}
+	w.start("a")
+	w.await(time.Minute, payments.Succeeded, "", w.accept(instant("sent"))...)
+	hook.Store(new(later()))
+}
+
+func TestAHookThatHasAllowedAPaymentIsNotSwampedAfterTimeouts(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.startWith(func() dispatch.Screener {
+			return withEmptyListsFirst(hangingUntil(time.Now().Add(12*time.Second), hookWithWorkers(2, time.Now())))
+		})
+		ids := w.accept(slices.Repeat([]payments.Request{instant("")}, 600)...)
+		time.Sleep(19 * time.Second)
+		w.await(15*time.Second, payments.Succeeded, "", w.accept(instant(""))...)
+		w.await(time.Minute, payments.Succeeded, "", ids...)
+	})
+}
+
+func TestAPaymentAmidThoseThatHangGetsItsAnswerFromAHookThatRefusesSentOnes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.startWith(func() dispatch.Screener {
+			return func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+				if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
+					service.Sleep(ctx, 5*time.Second)
+					return nil, context.DeadlineExceeded
+				} else if len(candidates) > 0 && candidates[0].Reference == "sent" {
+					return nil, errors.New("that invoice is paid")
+				}
+				return screenBy(func(payments.Candidate) payments.Action { return payments.Allow })(ctx, candidates)
+			}
+		})
+		requests := slices.Repeat([]payments.Request{instant("odd")}, 200)
+		requests[199] = instant("")
+		w.await(30*time.Second, payments.Succeeded, "", w.accept(requests...)[199])
+	})
+}
+
 func TestAHookThatComesBackAmidLoneRequestsIsNotSwamped(t *testing.T) {
 	inWorld(t, func(w *world) {
 		knownbug.Expect(w, "dock-1c", "still queued", w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
