@@ -44,6 +44,8 @@ type Offer struct {
 	Err error
 	// Wait says when to judge the order again. It is zero with an Err only once final blocks show that the ledger will never pay the order.
 	Wait time.Duration
+	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of commit 530cbd75 do.
+	MayBeStale bool
 
 	order        submitted
 	isProved     bool
@@ -116,7 +118,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	state, _ := at.state(ctx) // takeSnapshot has read it.
 	offerOf := make(map[*submitted]*Offer, len(offers))
 	for _, o := range offers {
-		offerOf[&o.order] = o
+		offerOf[&o.order], o.MayBeStale = o, state.RepairedAt != 0 && state.repairMark == common.Hash{}
 	}
 	all := s.submissionOf(offers)
 	sortByTurn(all.orders)

@@ -24,6 +24,7 @@ type Orphan struct {
 	Outcome protocol.Outcome
 	Tx      common.Hash // on the destination
 	Number  uint64      // in its lane
+	Kept    uint64      // Its repair took back none of the lane's entries up to this number.
 	// IsEarlier means that it was carried out well before the block that Orphans was given, by the two ledgers' clocks.
 	IsEarlier bool
 }
@@ -83,7 +84,7 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 					return found, err
 				}
 				if e.Kind != protocol.Refund {
-					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, isEarlier})
+					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, e.kept, isEarlier})
 				}
 			}
 		}
@@ -111,7 +112,7 @@ func (c *Client) OrphansSince(ctx context.Context, source protocol.Side, since t
 			left, err = s.orphansOf(ctx, repairs, lane)
 			for _, e := range left {
 				if e.Kind != protocol.Refund {
-					found = append(found, Orphan{From: e.Sender, To: e.Recipient, Amount: e.Amount, Outcome: e.Outcome, Tx: e.Tx, Number: e.number})
+					found = append(found, Orphan{From: e.Sender, To: e.Recipient, Amount: e.Amount, Outcome: e.Outcome, Tx: e.Tx, Number: e.number, Kept: e.kept})
 				}
 			}
 		}

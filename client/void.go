@@ -117,6 +117,7 @@ type rewound struct {
 	refund uint64 // its number, if the entry was skipped
 	// These are the entry's number, and the block that delivered it.
 	number, block uint64
+	kept          uint64 // the cursor that the repair gave its lane
 }
 
 // voidedBy returns the repair since which an entry has been void, as of a block. A later one may have marked it again.
@@ -195,7 +196,7 @@ func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 		}
 		for ; number <= last; number++ {
 			result := run.Results[number-run.First()]
-			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund, number, run.Block})
+			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund, number, run.Block, r.Cursors[lane].Count})
 		}
 	}
 	return entries, nil

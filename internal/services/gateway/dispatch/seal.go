@@ -122,6 +122,9 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		}
 		unasked = nil
 	}
+	if reserver, is := q.carriers[q.route].(Reserver); is {
+		defer reserver.EndPlan()
+	}
 	if hasAdopted, err := q.adoptPaid(ctx, term, unasked); hasAdopted || err != nil {
 		return err
 	}
@@ -129,9 +132,6 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		if q.ask(term, queued, unasked, again); len(allowed)+len(verdicts) == 0 {
 			return q.failure
 		}
-	}
-	if reserver, is := q.carriers[q.route].(Reserver); is {
-		defer reserver.EndPlan()
 	}
 	plan, err := q.plan(ctx, queued, allowed, verdicts)
 	if len(unasked) > 0 {

@@ -52,7 +52,11 @@ type ledger struct {
 
 // Run starts the ledgers of a new bridge, on which some users have audittest.Opening and coin for gas. It must be called in a bubble.
 func Run(t *testing.T, users ...common.Address) *Ledgers {
-	w := audittest.NewDeep(t, Depths, users...)
+	return RunOn(t, audittest.NewDeep(t, Depths, users...), users...)
+}
+
+// RunOn is Run for a bridge that has just been deployed with those users.
+func RunOn(t *testing.T, w *audittest.World, users ...common.Address) *Ledgers {
 	l := &Ledgers{Deployment: w.Deployment, world: w}
 	for _, side := range protocol.Sides {
 		node := w.Source(side.Outbound())

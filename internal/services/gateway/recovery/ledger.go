@@ -222,7 +222,7 @@ func missingFrom(paid []client.TaggedPayment, batch store.Batch) (seqs []int64) 
 		isPaid[payment.Ref] = true
 	}
 	for i := range batch.Members {
-		if m := &batch.Members[i]; !isPaid[m.Ref] && !m.WasDelivered() {
+		if m := &batch.Members[i]; !isPaid[m.Ref] && !m.Progress.Status.Ended() {
 			seqs = append(seqs, m.Seq)
 		}
 	}

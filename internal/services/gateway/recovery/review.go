@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
 )
 
 const lookUpsAtOnce = 16
@@ -70,6 +71,11 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("WARNING: %q is like a payment that a repair has let stand, so it is voided, not cancelled: %s may have reached %s.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.EndDoubtful(ctx, store.IDOf(p.IdempotencyKey), store.LikeLostOrphan)
 		}
+		if isListed && p.LedgerReference != "" {
+			if mayBe, err := c.mayBeMade(ctx, p, say); mayBe || err != nil {
+				return err
+			}
+		}
 		if isListed {
 			cancelled++
 		}
@@ -107,6 +113,19 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		err = witness.noteEnds(ctx)
 	}
 	return err
+}
+
+// mayBeMade warns if a payment's ledger reference has made it, or is used and the nodes do not show how. The ledger will not pay that twice.
+func (c Config) mayBeMade(ctx context.Context, p payments.Payment, say func(string, ...any)) (bool, error) {
+	switch err := treasury.New(treasury.Config{Client: c.Client, Key: c.Key}).CheckUnpaid(ctx, p); {
+	case errors.Is(err, store.ErrNotCancellable) || lacksLogs(err):
+		say("WARNING: %q is not cancelled, because its ledger reference is used: %v", p.IdempotencyKey, err)
+		return true, nil
+	case errors.Is(err, client.ErrRefused): // It is an unused reference that no client would pay.
+		return false, nil
+	default:
+		return false, err
+	}
 }
 
 // isListed reports whether Cancel, which Run has sorted, has a key in either spelling.

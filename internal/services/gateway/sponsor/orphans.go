@@ -3,6 +3,7 @@ package sponsor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,35 @@ var likeAnOrphan = payments.Progress{Status: payments.Voided, Reason: payments.R
 	Code:    "void_unknown",
 	Message: "A repair has let stand a transfer like this one, which somebody else may have submitted from this order. Ask the recipient before you pay again.",
 }}
+
+var errLikeAnOrphan = errors.New("a repair has let stand a transfer like this one, which may have been this order")
+
+// holdBackOrphans refuses the orders that may have been delivered before a repair, where the ledger would not, and returns the other ones.
+func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer, bySeq map[int64]*store.Payment) [][]*client.Offer {
+	if len(batches) == 0 || !batches[0][0].MayBeStale {
+		return batches
+	}
+	var orders []store.Payment
+	for _, o := range slices.Concat(batches...) {
+		orders = append(orders, *bySeq[o.ID])
+	}
+	var lost client.Lost
+	since, err := c.store.FirstAccepted(ctx, orders)
+	if err == nil {
+		lost, err = c.client.LostSince(ctx, c.route.Source().Outbound(), since)
+	}
+	for i := range batches {
+		batches[i] = slices.DeleteFunc(batches[i], func(o *client.Offer) bool {
+			if order := o.Order(); err != nil {
+				o.Err, o.Wait = fmt.Errorf("cannot tell whether it was delivered before a repair: %w", err), doubtFor
+			} else if lost.Check(order.From, order.To, order.Amount) != nil {
+				o.Err, o.Wait = errLikeAnOrphan, doubtFor
+			}
+			return o.Err != nil
+		})
+	}
+	return slices.DeleteFunc(batches, func(batch []*client.Offer) bool { return len(batch) == 0 })
+}
 
 // endExpired adds the ends of some orders that ran out of time with their references unused, whose verdicts are in the same order.
 //

@@ -38,6 +38,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	} else if c.sponsor.IsStalled() {
 		plan.Waiting, batches = forSending, nil
 	}
+	batches = c.holdBackOrphans(ctx, batches, bySeq)
 	c.planned.Clear()
 	for _, batch := range batches {
 		members := make([]store.Member, len(batch))

@@ -158,11 +158,21 @@ func (left orphansLeft) mayHave(side protocol.Side, m *Member) bool {
 }
 
 // passOverEnded removes the orphans with which some of the members have ended already.
+//
+// SECURITY: an orphan's delivery may also have had an equal payment that the source has kept.
 func (left orphansLeft) passOverEnded(side protocol.Side, members []Member) {
 	for i := range members {
 		m := &members[i]
 		like := likeOf(side, m)
-		if at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return o.Tx == m.Progress.Destination.Hash }); at >= 0 && m.Progress.Status.Ended() {
+		mayBe := func(o client.Orphan) bool {
+			number := m.Progress.Transfer.Number // One that giveTo has ended has none.
+			return m.Progress.Status.Ended() && o.Tx == m.Progress.Destination.Hash && (number == 0 || number > o.Kept)
+		}
+		at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return mayBe(o) && o.Number == m.lastNumber() })
+		if at < 0 {
+			at = slices.IndexFunc(left[like], mayBe)
+		}
+		if at >= 0 {
 			left[like] = slices.Delete(left[like], at, at+1)
 		}
 	}
