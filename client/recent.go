@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -36,6 +37,46 @@ func (c *Client) SendersSince(ctx context.Context, direction protocol.Direction,
 	return c.senders(ctx, direction, matches, func(v *view, ctx context.Context, state ledgerState, visit func(ownRef, Payment)) error {
 		return v.eachRecent(ctx, state, block, visit)
 	})
+}
+
+// Sighting is a transfer that a search has found.
+type Sighting struct {
+	From common.Address
+	Ref  common.Hash
+	Payment
+}
+
+// SentSince returns the transfers that match, from a time on or a little earlier, within the bounds of RecentSenders.
+func (c *Client) SentSince(ctx context.Context, direction protocol.Direction, since time.Time, matches func(ref common.Hash, paid Payment) bool) ([]Sighting, error) {
+	if err := checkDirection(direction); err != nil {
+		return nil, err
+	}
+	return read(ctx, c, func(both views) (found []Sighting, _ error) {
+		v := both[direction.Source()]
+		first, err := v.blockBefore(ctx, since)
+		if err != nil {
+			return nil, err
+		}
+		state, err := v.state(ctx)
+		if err == nil {
+			err = v.eachRecent(ctx, state, first, func(used ownRef, paid Payment) {
+				if matches(used.ref, paid) {
+					found = append(found, Sighting{used.owner, used.ref, paid})
+				}
+			})
+		}
+		return found, cmp.Or(v.named(err), v.behind)
+	})
+}
+
+// blockBefore returns a block from before a time, by steps that double. It returns 0 if that is no recent block.
+func (v *view) blockBefore(ctx context.Context, at time.Time) (uint64, error) {
+	for back := uint64(8); back < min(recentBlocks, v.head.Number); back *= 2 {
+		if header, err := v.header(ctx, v.head.Number-back); err != nil || int64(header.Time) < at.Unix() {
+			return header.Number, err
+		}
+	}
+	return 0, nil
 }
 
 // AllSenders is RecentSenders for every transfer of this bridge, and of one that it took over. The error is ErrCannotTell if the direction has had over

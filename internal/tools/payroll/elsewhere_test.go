@@ -10,31 +10,110 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
-func TestARowThatWaitsInAnotherMachinesGatewayIsPaidOnce(t *testing.T) {
+func TestARowThatWaitsInAnotherMachinesMempoolIsPaidOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
 		const row = "ANA,5,a\n"
-		release := o.hold()
-		o.elsewhere(o.Options, func() {
-			o.useGateway(1_000)
-			o.interrupt(row)
-		})
-		if run, err := o.plan(row); !errors.Is(err, client.ErrRefused) {
+		o.approve()
+		o.elsewhere(o.Options, func() { o.abandon(row) })
+		o.Payer.Address, o.Route = gatewaytest.Treasury.Address(), Direct(o.Bridge, gatewaytest.Treasury)
+		run, err := o.plan(row)
+		o.Halt(protocol.Ashgrove, false)
+		if !errors.Is(err, client.ErrRefused) {
 			must.NoError(o.t, err)
-			must.NoError(o.t, run.Pay(o.ctx))
+			_ = run.Pay(o.ctx) // It may notice the other payer, too late.
 		}
-		release()
 		time.Sleep(3 * gatewaytest.AshgroveBlockTime)
 		var found error
 		if count := len(o.Outbox(o.Payer.Direction)); count != 1 {
 			found = fmt.Errorf("the row was paid %d times", count)
 		}
 		knownbug.Expect(o.t, "wallet-1b", "paid 2 times", found)
+	})
+}
+
+// strand leaves some rows in a gateway, from a run on another machine that has stopped.
+func (o *office) strand(rows string) (release func(), theirs *payments.Client) {
+	release = o.hold()
+	o.elsewhere(o.Options, func() {
+		o.useGateway(1_000)
+		o.interrupt(rows)
+		theirs = o.caller()
+	})
+	return release, theirs
+}
+
+// reasonIn returns the status and the reason of a reference's one payment, a while from now.
+func (o *office) reasonIn(gateway *payments.Client, reference string) (payments.Status, string) {
+	time.Sleep(3 * gatewaytest.AshgroveBlockTime)
+	payment := must.Get(gateway.List(o.ctx, payments.Filter{Reference: reference})).Payments[0]
+	return payment.Status, payment.Reason.Code
+}
+
+func TestARowThatWaitsInAnotherMachinesGatewayIsPaidOnce(t *testing.T) {
+	inOffice(t, func(o *office) {
+		release, theirs := o.strand("ANA,5,a\nBEN,6,b\nBEN,7,c\n")
+		o.pay("ANA,5,a\nBEN,1,b\n")
+		time.Sleep(3 * time.Minute) // The search must reach back.
+		release()
+		if status, reason := o.reasonIn(theirs, "a"); status != payments.Failed || reason != payments.PaidElsewhere {
+			o.t.Errorf("the gateway's copy is %s: %s", status, reason)
+		}
+		o.expectSent(4) // The second row has another amount, and so is another payment.
+	})
+}
+
+func TestARowThatWaitedIsNotSentUntilItsGatewayCanSearch(t *testing.T) {
+	inOffice(t, func(o *office) {
+		release, theirs := o.strand("ANA,5,a\n")
+		o.pay("ANA,5,a\n")
+		o.treasury.Link.PruneLogs()
+		release()
+		if status, reason := o.reasonIn(theirs, "a"); status != payments.Queued || reason != "ledger_unreachable" {
+			o.t.Errorf("the gateway's copy is %s: %s", status, reason)
+		}
+		o.expectSent(1)
+	})
+}
+
+func TestAGatewayMakesAPaymentThatIsNoRowThoughAnotherAccountHasMadeItsLike(t *testing.T) {
+	inOffice(t, func(o *office) {
+		release := o.hold()
+		o.elsewhere(o.Options, func() {
+			o.useGateway(1_000)
+			o.request("payroll-1", ana, 5, "a")
+		})
+		o.pay("ANA,5,a\n")
+		release()
+		o.expectSent(2)
+	})
+}
+
+func TestARowThatItsGatewayFindsPaidElsewhereHasNotFailed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		byKey := o.Options
+		o.useGateway(1_000)
+		release, run := o.hold(), must.Get(o.plan(row))
+		must.NoError(o.t, run.begin(o.ctx))
+		must.NoError(o.t, run.Route.offer(o.ctx, run.Payer.Direction, run.Rows))
+		o.elsewhere(byKey, func() { o.pay(row) })
+		release()
+		o.expectSent(1)
+		must.NoError(o.t, run.Route.offer(o.ctx, run.Payer.Direction, run.Rows))
+		if got := run.Rows[0]; got.Result != Pending || !got.hasEnded() || !strings.Contains(got.Detail, "--earlier-payer "+clerk.Address().Hex()) {
+			o.t.Errorf("the row is %s: %s", got.Result, got.Detail)
+		}
+		o.refuses(row, "shows another payer")
+		o.Earlier = []common.Address{clerk.Address()}
+		o.pay(row)
+		o.expectSent(1)
 	})
 }
 

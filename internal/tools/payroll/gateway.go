@@ -3,7 +3,6 @@ package payroll
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -81,7 +80,11 @@ func (*gateway) refused(*Row, string) {}
 // keyOf begins a row's idempotency keys. Every run has the same, so it meets the payment that an earlier run made, and learns of its cancellation.
 // The ledger_reference is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
 func keyOf(direction protocol.Direction, row *Row) string {
-	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", direction, row.Recipient[:], uint64(row.Amount), row.Reference)))
+	return requestOf(direction, row).PayrollKey()
+}
+
+func requestOf(direction protocol.Direction, row *Row) payments.Request {
+	return payments.Request{Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference}
 }
 
 func (g *gateway) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
@@ -124,9 +127,7 @@ func (g *gateway) findCorrections(ctx context.Context, direction protocol.Direct
 func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows []*Row) (again []*Row, _ error) {
 	requests := make([]payments.Keyed, len(rows))
 	for i, row := range rows {
-		requests[i] = payments.Keyed{IdempotencyKey: fmt.Sprint(keyOf(direction, row), g.attempts[row]), Request: payments.Request{
-			Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference,
-		}}
+		requests[i] = payments.Keyed{IdempotencyKey: fmt.Sprint(keyOf(direction, row), g.attempts[row]), Request: requestOf(direction, row)}
 	}
 	results, err := g.client.CreateMany(ctx, requests)
 	for i, result := range results {
@@ -217,7 +218,9 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	if payment.Status == payments.Cancelled {
 		row.Detail = "the gateway's " + payment.ID + cancelledDetail
 	}
-	if isUnpaid(payment.Status) {
+	if payment.Reason.Code == payments.PaidElsewhere { // SECURITY: the row has not failed, and must not be paid another way.
+		row.setAside(row.Detail)
+	} else if isUnpaid(payment.Status) {
 		row.Result = Failed
 	} else if payment.Status.Ended() || payment.Status == payments.Owed {
 		row.carriedBy = &transfer.MinBlock{payment.AsOf.Ashgrove, payment.AsOf.Brindle}

@@ -101,7 +101,7 @@ func (r *Run) stillOpenTo(ctx context.Context, h *history, payer Payer, unpaid [
 	switch {
 	case signs.hasPending:
 		advice = ", since it has a transaction that waits for a block; run the file again once that is in one, " +
-			"and if it stays behind a missing nonce, first send anything from that account"
+			"and if it stays behind a missing nonce, first send anything from that account; without its key, pay the rows that it never had from a file of another name"
 	case !r.EarlierPayerStopped:
 	case signs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +

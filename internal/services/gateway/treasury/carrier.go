@@ -92,7 +92,12 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	}
 	var payable []client.LinkedOrder
 	var members []store.Member
+	elsewhere := c.paidElsewhere(ctx, queued, checked.Verdicts)
 	for i, verdict := range checked.Verdicts {
+		if other, isStopped := elsewhere[i]; isStopped {
+			plan.Verdicts = append(plan.Verdicts, other)
+			continue
+		}
 		if verdict.Err != nil {
 			c.setAside(&plan, &queued[i], verdict)
 			continue
@@ -139,7 +144,7 @@ func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client
 		plan.Waiting = forFloat
 		return
 	case verdict.Obstacle == client.FundsShort, verdict.Obstacle == client.CapsFull, use != nil && !use.Final:
-		until = time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
+		until = deferral(p)
 	case use != nil && isSame(use.Payment, p):
 		made := store.Batch{Route: p.Route, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
@@ -147,6 +152,11 @@ func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client
 	}
 	reason := payments.Reason{Code: string(verdict.Obstacle), Message: verdict.Err.Error()}
 	plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: until})
+}
+
+// deferral returns when a payment that cannot go now is judged again.
+func deferral(p *store.Payment) time.Time {
+	return time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
 }
 
 // isSame reports whether a text has made exactly some payment, in a way that can be followed.
