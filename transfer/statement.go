@@ -78,6 +78,9 @@ type Balance struct {
 	Missing string           `json:"missing,omitempty" doc:"Why amount is absent, in words."`
 }
 
+// NodeRateSpent is the one reason for a missing balance that goes away when the statement is asked for again.
+const NodeRateSpent = "This replica's node_rate is spent. Ask again in a second."
+
 // PaidIn is what the bridge paid to the account.
 func (b *Book) PaidIn() protocol.Amount {
 	return b.Received.Amount + b.Refunded.Amount + b.Rewound.Amount + b.Debt.Paid - b.Loss

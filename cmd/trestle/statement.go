@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -13,9 +15,12 @@ import (
 	"trestle.example/trestle/internal/chain/books"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
+
+const statementTries = 10
 
 var errMismatch = errors.New("the statement and the tokens' events disagree")
 
@@ -82,7 +87,7 @@ func (f *statementFlags) runForAccount(command *cobra.Command, account string) e
 		return err
 	}
 	var statement checkedStatement
-	if err := f.api.getJSON(command.Context(), "/v1/statement", query, &statement.Statement); err != nil {
+	if statement.Statement, err = f.fetch(command.Context(), query); err != nil {
 		return err
 	}
 	if f.checks {
@@ -101,6 +106,18 @@ func (f *statementFlags) runForAccount(command *cobra.Command, account string) e
 		}
 	}
 	return err
+}
+
+// fetch asks again while the replica leaves out a balance only because it has been asked too often. --check works those out itself.
+func (f *statementFlags) fetch(ctx context.Context, query url.Values) (transfer.Statement, error) {
+	for try := 1; ; try++ {
+		var s transfer.Statement
+		err := f.api.getJSON(ctx, "/v1/statement", query, &s)
+		missing := []string{s.Ashgrove.Opening.Missing, s.Ashgrove.Closing.Missing, s.Brindle.Opening.Missing, s.Brindle.Closing.Missing}
+		if err != nil || f.checks || try == statementTries || !slices.Contains(missing, transfer.NodeRateSpent) || !service.Sleep(ctx, time.Second) {
+			return s, err
+		}
+	}
 }
 
 func (f *statementFlags) query(account string) (url.Values, error) {

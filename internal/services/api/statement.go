@@ -94,7 +94,7 @@ func (s *server) sumUp(ctx context.Context, account common.Address, period trans
 	return statement, edges, nil
 }
 
-var errNodeRate = errors.New("This replica's node_rate is spent. Ask again in a second.")
+var errNodeRate = errors.New(transfer.NodeRateSpent)
 
 const keptAncestors = 1 << 10
 
