@@ -143,14 +143,15 @@ func (c *Client) Cancel(ctx context.Context, id string) (Payment, error) {
 
 // Filter selects payments. Its zero value selects all.
 type Filter struct {
-	IdempotencyKey string
-	Reference      string
-	Status         Status
-	Direction      protocol.Direction
-	From, Before   time.Time // of creation
-	OldestFirst    bool
-	Limit          int    // Zero means 25, and the most is 1,000.
-	Cursor         string // the Next of the page before
+	IdempotencyKey  string
+	Reference       string
+	LedgerReference string
+	Status          Status
+	Direction       protocol.Direction
+	From, Before    time.Time // of creation
+	OldestFirst     bool
+	Limit           int    // Zero means 25, and the most is 1,000.
+	Cursor          string // the Next of the page before
 }
 
 // List returns one page of payments. A page may be short or empty and still have a Next.
@@ -158,7 +159,7 @@ func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
 	query := url.Values{}
 	for name, value := range map[string]string{
 		"idempotency_key": filter.IdempotencyKey, "reference": filter.Reference, "status": string(filter.Status), "cursor": filter.Cursor,
-		"direction": string(filter.Direction),
+		"direction": string(filter.Direction), "ledger_reference": filter.LedgerReference,
 	} {
 		if value != "" {
 			query.Set(name, value)

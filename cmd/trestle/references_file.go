@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/csv"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,31 +21,40 @@ func readReferences(path string) (references []client.Reference, _ error) {
 		return nil, err
 	}
 	for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
-		names := func(column string) bool {
-			return hasCell(line, 2, func(cell string) bool { return strings.EqualFold(cell, column) })
-		}
-		isHeader := names("reference") && (len(references) == 0 || names("recipient")) // A payroll may have titles above it.
-		if isHeader || hasCell(line, 3, common.IsHexAddress) {
+		if isRow(line, len(references) == 0) {
 			return nil, fmt.Errorf("%s has %+q, which looks like a row of a table, such as a payroll or its results; "+
-				"save only the references, one on each line, or use --ref if that whole line is one", path, line)
+				"save only the references, one on each line, or put that line in quotation marks if all of it is one", path, line)
 		}
 		references = append(references, client.Text(line))
 	}
 	return references, nil
 }
 
-// hasCell reports whether one of a payroll's separators splits a line into enough cells, of which one matches.
-func hasCell(line string, fewest int, matches func(string) bool) bool {
+// isRow reports whether one of a payroll's separators splits a line into cells that look like a table's.
+func isRow(line string, isFirst bool) bool {
 	for _, separator := range ",;\t|" {
-		if !strings.ContainsRune(line, separator) {
-			continue
-		}
 		reader := csv.NewReader(strings.NewReader(line))
 		reader.Comma, reader.LazyQuotes = separator, true
 		cells, err := reader.Read()
-		if err == nil && len(cells) >= fewest && slices.ContainsFunc(cells, func(cell string) bool { return matches(strings.TrimSpace(cell)) }) {
+		if err != nil || len(cells) < 2 {
+			continue
+		}
+		has := func(matches func(string) bool) bool {
+			return slices.ContainsFunc(cells, func(cell string) bool { return matches(strings.TrimSpace(cell)) })
+		}
+		names := func(column string) bool {
+			return has(func(cell string) bool { return strings.EqualFold(cell, column) })
+		}
+		isHeader := names("reference") && (isFirst || names("recipient")) // A payroll may have titles above it.
+		hasClearedColumn := cells[0] == "" || cells[len(cells)-1] == ""
+		isPair := len(cells) == 2 && separator != '|' && isFigure(cells[0]) != isFigure(cells[1]) // a reference beside its recipient or amount
+		if isHeader || hasClearedColumn || isPair || len(cells) > 2 && has(common.IsHexAddress) {
 			return true
 		}
 	}
 	return false
 }
+
+var plainAmount = regexp.MustCompile(`^\d+([.,]\d+)?$`)
+
+func isFigure(cell string) bool { return common.IsHexAddress(cell) || plainAmount.MatchString(cell) }

@@ -78,6 +78,11 @@ func TestATableIsNotTakenForAListOfReferences(t *testing.T) {
 		"\ufeffReference|result\nwage|pending\n":           true,
 		"reference\nSmith, Cy, January\nyour, reference\n": false,
 		ana + "|900|wage\n":                                true,
+		",,wage\r\n":                                       true,
+		"wage;\n":                                          true,
+		ana + ",wage\n":                                    true,
+		"wage\t100.50\n":                                   true,
+		"\"wage,100\"\nSmith, 17\nwage|17\n2027,17\n":      false,
 		ana + "|17\n" + ana + ",17\n":                      false,
 		"\"wage," + ana + ",17\"\n":                        false,
 	} {

@@ -92,6 +92,8 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	if s.to != "" {
 		if order.To, err = protocol.ParseAddress(s.to); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrRefused, err)
+		} else if order.To == (common.Address{}) { // A quote would take it for no recipient.
+			return fmt.Errorf("%w: --to is the zero address, so nobody could spend what it got", client.ErrRefused)
 		}
 	}
 	series, err := seriesOf(s.series, s.number != "")

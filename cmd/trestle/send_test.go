@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -107,6 +108,13 @@ func TestAKeystoreThatWillNotOpenIsAMistakeInTheFile(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
 	w := wallet{file: client.File{Key: client.KeyFile{Keystore: missing, PasswordFile: missing}}}
 	if _, err := w.key(); err == nil || exitCode(err) != 64 {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAQuoteToTheZeroAddressIsRefused(t *testing.T) {
+	s := sending{to: common.Address{}.Hex(), quote: true}
+	if err := s.run(t.Context(), &wallet{}, []string{"5"}); exitCode(err) != 2 || !strings.Contains(err.Error(), "zero address") {
 		t.Errorf("it gives %v", err)
 	}
 }

@@ -112,7 +112,7 @@ func (g *gateway) findCorrections(ctx context.Context, direction protocol.Direct
 	return forEach(ctx, cancelled, requestsAtOnce, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
-		page, err := g.client.List(ctx, payments.Filter{Reference: row.Reference, Direction: direction})
+		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.Reference, Direction: direction})
 		isOpen := func(p payments.Payment) bool { return p.LedgerReference == row.Reference && !isUnpaid(p.Status) }
 		if i := slices.IndexFunc(page.Payments, isOpen); i >= 0 {
 			row.request, row.Detail = page.Payments[i].ID, "a later request is on its way: "+page.Payments[i].ID
@@ -160,7 +160,7 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 		mu.Lock()
 		defer mu.Unlock()
 		refusal, _ := errors.AsType[*payments.Error](err)
-		isForgotten := refusal != nil && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusGone)
+		isForgotten := errors.Is(err, payments.NotFound) || errors.Is(err, payments.PaymentPruned) // A proxy's 404 is neither.
 		switch {
 		case err != nil && !isForgotten:
 			row.Detail = fmt.Sprintf("the gateway does not say what has become of %s: %v", row.request, err)

@@ -62,7 +62,7 @@ func (g *gateway) fitNew(ctx context.Context, direction protocol.Direction, rows
 	return forEach(ctx, rows, requestsAtOnce, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
-		page, err := g.client.List(ctx, payments.Filter{Reference: row.Reference, Direction: direction})
+		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.Reference, Direction: direction})
 		isKnown := slices.ContainsFunc(page.Payments, func(p payments.Payment) bool {
 			return p.LedgerReference == row.Reference && p.Status != payments.Failed && row.pays(p.Recipient, p.Amount)
 		})

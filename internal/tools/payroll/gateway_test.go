@@ -3,10 +3,12 @@ package payroll
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -298,5 +300,45 @@ func TestARunThatGoesOnDoesNotRenewAFailure(t *testing.T) {
 		must.NoError(o.t, first.save())
 		o.Options = byKey
 		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
+	})
+}
+
+func TestACancelledRowHasNotFailedWhileARequestByHandHasItsLedgerReference(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		release := o.hold()
+		o.interrupt("ANA,5,a\n")
+		o.cancelInGateway("a")
+		for _, reference := range []string{"a", "b"} {
+			must.Get(o.caller().Create(o.ctx, "by hand "+reference, payments.Request{
+				Recipient: common.HexToAddress(ana), Amount: 5 * dollar, Reference: "ticket 4711", LedgerReference: reference,
+			}))
+		}
+		for filter, count := range map[payments.Filter]int{{LedgerReference: "a"}: 2, {LedgerReference: "a", Reference: "a"}: 1, {LedgerReference: "c"}: 0} {
+			if got := must.Get(o.caller().List(o.ctx, filter)).Payments; len(got) != count {
+				o.t.Errorf("%+v lists %d payments", filter, len(got))
+			}
+		}
+		finish := o.start("ANA,5,a\n")
+		time.Sleep(10 * time.Second)
+		release()
+		finish(Paid)
+	})
+}
+
+// lostRoute is a proxy that has no route to the gateway.
+type lostRoute struct{}
+
+func (lostRoute) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+}
+
+func TestAProxysNotFoundDoesNotFreeARowFromItsPayment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: lostRoute{}}}))
+		row := &Row{request: "pay_0123456789abcdef"}
+		if err := newGateway(caller, payments.Account{}).follow(t.Context(), protocol.Deposits, []*Row{row}); row.request == "" {
+			t.Errorf("the row has let go of its payment: %v", err)
+		}
 	})
 }

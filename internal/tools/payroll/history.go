@@ -171,7 +171,7 @@ type historyReader struct {
 // SECURITY: an earlier row is a row of the file only if reference, recipient and amount all agree. A reference can pass to another row.
 func (h historyReader) add(from origin) error {
 	path, isOwn := from.path, from.isOwn
-	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
+	isThisPayroll, sharesReference, gone := isOwn, false, map[payment]*goneRow{}
 	var named []Payer
 	var changed []Row // They share only their references with the file.
 	allowed := map[*Row]takeover{}
@@ -194,7 +194,7 @@ func (h historyReader) add(from origin) error {
 		if isOwn && old.Reference != "" {
 			h.hasRun[old.Address] = true
 		}
-		if old.Result == earlierPayment {
+		if sharesReference = sharesReference || row != nil; old.Result == earlierPayment {
 			return
 		}
 		if row != nil {
@@ -217,7 +217,7 @@ func (h historyReader) add(from origin) error {
 			changed = append(changed, old)
 		}
 	})
-	if isThisPayroll || len(changed) > 0 { // Every reference may have passed to another row.
+	if isThisPayroll || sharesReference { // Every reference may have passed to another row.
 		maps.Copy(h.payments, gone)
 	}
 	for _, old := range changed {

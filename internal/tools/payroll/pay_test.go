@@ -258,3 +258,15 @@ func TestBatchesAreAsSmallAsTheLedgerNeeds(t *testing.T) {
 		o.expectSent(700)
 	})
 }
+
+func TestARunIsRefusedUnlessItsCoinCoversWhatItsTransactionsMayCost(t *testing.T) {
+	inOffice(t, func(o *office) {
+		run := must.Get(o.plan(wages(0, 20)))
+		for times, isEnough := range map[int64]bool{2: false, 3: true} {
+			run.Held.CoinWei = new(big.Int).Mul(run.Cost.GasWei, big.NewInt(times))
+			if err := run.CheckMeans(o.ctx); (err == nil) != isEnough {
+				o.t.Errorf("%d times the estimate gives %v", times, err)
+			}
+		}
+	})
+}

@@ -172,8 +172,12 @@ func (r *Run) CheckMeans(ctx context.Context) error {
 	if spare < due.Amount {
 		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due.Amount)
 	}
-	if needed := new(big.Int).Add(r.Cost.FeeWei, r.Cost.GasWei); r.Held.CoinWei.Cmp(needed) < 0 {
-		return refuse("%s has too little coin on %s for the fees and the gas of the unpaid rows", r.Payer.Address, source)
+	// A node takes a transaction only if the payer has its gas limit at its fee cap. That is up to two and a half times its cost, for the rows in flight.
+	needed := new(big.Int).Mul(r.Cost.GasWei, big.NewInt(int64(3*min(len(pending), window))))
+	needed.Div(needed, big.NewInt(int64(2*max(len(pending), 1)))).Add(needed, r.Cost.GasWei).Add(needed, r.Cost.FeeWei)
+	if r.Held.CoinWei.Cmp(needed) < 0 {
+		return refuse("%s has too little coin on %s for the fees and the gas of the unpaid rows: it has %s wei, and their transactions may need %s",
+			r.Payer.Address, source, r.Held.CoinWei, needed)
 	}
 	return r.Route.admit(ctx, r.Payer.Direction, pending, spare)
 }

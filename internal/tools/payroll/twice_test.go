@@ -302,3 +302,14 @@ func TestAPayerThatGetsItsPayrollBackIsNotItsOwnEarlierPayer(t *testing.T) {
 		o.expectSent(3)
 	})
 }
+
+func TestARunThatFoundAllPaidCountsAgainstAChangedReference(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows, retyped = "ANA,5,jan ana\nBEN,6,jan ben\n", "ANA,5,jan ana\nBEN,6,january ben\n"
+		o.elsewhere(o.Options, func() { o.pay(rows) })
+		o.pay(rows)
+		o.moveToAnotherFolder()
+		o.refuses(retyped, "--new-payments")
+		o.pay("ANA,5,feb ana\nBEN,6,feb ben\n") // It shares no reference.
+	})
+}

@@ -643,6 +643,7 @@ export interface operations {
                 /** @description Finds the one payment that has this key. It excludes the other filters. */
                 idempotency_key?: string;
                 reference?: string;
+                ledger_reference?: string;
                 status?: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";
                 direction?: "deposits" | "payouts";
                 created_from?: string;

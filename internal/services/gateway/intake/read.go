@@ -15,15 +15,16 @@ type idInput struct {
 }
 
 type listInput struct {
-	IdempotencyKey string             `query:"idempotency_key" maxLength:"255" doc:"Finds the one payment that has this key. It excludes the other filters."`
-	Reference      string             `query:"reference"`
-	Status         payments.Status    `query:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
-	Direction      protocol.Direction `query:"direction" enum:"deposits,payouts"`
-	From           time.Time          `query:"created_from"`
-	Before         time.Time          `query:"created_before"`
-	OldestFirst    bool               `query:"oldest_first"`
-	Limit          int                `query:"limit" minimum:"1" maximum:"1000" default:"25"`
-	Cursor         string             `query:"cursor" maxLength:"100" doc:"The next of the page before. A page may be short or empty and still have one."`
+	IdempotencyKey  string             `query:"idempotency_key" maxLength:"255" doc:"Finds the one payment that has this key. It excludes the other filters."`
+	Reference       string             `query:"reference"`
+	LedgerReference string             `query:"ledger_reference"`
+	Status          payments.Status    `query:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
+	Direction       protocol.Direction `query:"direction" enum:"deposits,payouts"`
+	From            time.Time          `query:"created_from"`
+	Before          time.Time          `query:"created_before"`
+	OldestFirst     bool               `query:"oldest_first"`
+	Limit           int                `query:"limit" minimum:"1" maximum:"1000" default:"25"`
+	Cursor          string             `query:"cursor" maxLength:"100" doc:"The next of the page before. A page may be short or empty and still have one."`
 }
 
 type eventsInput struct {
@@ -43,7 +44,9 @@ func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, err
 	if refused := checkText("reference", input.Reference, maxReferenceBytes); refused != nil {
 		return payments.Page{}, refused
 	}
-	filter := store.Filter{Reference: input.Reference, Status: input.Status, Direction: input.Direction, From: input.From, Before: input.Before}
+	filter := store.Filter{
+		Reference: input.Reference, LedgerReference: input.LedgerReference, Status: input.Status, Direction: input.Direction, From: input.From, Before: input.Before,
+	}
 	if input.IdempotencyKey == "" {
 		filter.IsOldestFirst, filter.Limit, filter.Cursor = input.OldestFirst, input.Limit, input.Cursor
 		return s.Store.List(ctx, filter)

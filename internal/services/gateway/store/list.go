@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
@@ -20,9 +21,9 @@ const (
 
 // Filter selects payments. Its zero value selects all.
 type Filter struct {
-	Reference string
-	Status    payments.Status
-	Direction protocol.Direction
+	Reference, LedgerReference string
+	Status                     payments.Status
+	Direction                  protocol.Direction
 	// From and Before bound the time of creation. From itself is included.
 	From, Before  time.Time
 	IsOldestFirst bool
@@ -41,7 +42,7 @@ func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
 	f.Limit = min(cmp.Or(max(f.Limit, 0), defaultListed), mostListed)
 	return reading(ctx, s, func(t *session) (listed payments.Page, err error) {
 		search := t.searchPages
-		if f.Reference != "" {
+		if f.Reference != "" || f.LedgerReference != "" {
 			search = t.searchReference
 		}
 		seqs, next, err := search(f, within)
@@ -113,7 +114,8 @@ func (f Filter) kinds() (kinds int64) {
 
 // excludes applies the part of the filter that a slot cannot decide.
 func (f Filter) excludes(p Payment) bool {
-	return f.Reference != "" && f.Reference != p.Request.Reference || p.Created.Before(f.From) || !f.Before.IsZero() && !p.Created.Before(f.Before)
+	return f.Reference != "" && f.Reference != p.Request.Reference || f.LedgerReference != "" && f.LedgerReference != p.Request.LedgerReference ||
+		p.Created.Before(f.From) || !f.Before.IsZero() && !p.Created.Before(f.Before)
 }
 
 // span is the Seqs from first to last.
@@ -146,8 +148,14 @@ func (t *session) searchReference(f Filter, within span) (seqs []int64, next int
 	if f.Status == "" && f.Direction == "" && f.From.IsZero() && f.Before.IsZero() {
 		most = f.Limit + 1
 	}
-	seqs, err = column[int64](t, "SELECT seq FROM gateway_payments WHERE reference = $1 AND reference <> 0 AND seq >= $2 AND seq <= $3"+
-		f.orderBy("seq")+" LIMIT $4", shortOfText(f.Reference), within.first, within.last, most)
+	condition, wanted := "reference = $1 AND reference <> 0", any(shortOfText(f.Reference))
+	if f.LedgerReference != "" {
+		ref := client.Text(f.LedgerReference).Ref()
+		claims := []claim{{protocol.Ashgrove, t.store.treasury, ref}, {protocol.Brindle, t.store.treasury, ref}}
+		condition, wanted = "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short)
+	}
+	seqs, err = column[int64](t, "SELECT seq FROM gateway_payments WHERE "+condition+" AND seq >= $2 AND seq <= $3"+
+		f.orderBy("seq")+" LIMIT $4", wanted, within.first, within.last, most)
 	if err == nil {
 		err = t.loadSlots(seqs...)
 	}
