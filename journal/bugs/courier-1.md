@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run ARequestByHandHasItsLedgerReference
+Test: go test ./internal/tools/payroll -run ARequestByHandHasItsLedgerReference; go test ./internal/services/gateway/store -run FindsALedgerReference
 
 # A cancelled row was `failed` while a request by hand had its `ledger_reference` queued
 

@@ -101,3 +101,17 @@ func TestAPaymentThatIsEndingIsListedAsQueued(t *testing.T) {
 		f.equal(keys, []string{"3", "2", "1"})
 	})
 }
+
+func TestAListFindsALedgerReferenceOnEitherLedger(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		first, second, other := deposit("first"), deposit("second"), deposit("other")
+		first.Request.LedgerReference, second.Request.LedgerReference, second.Route = "wage", "wage", Burns
+		other.Request.Reference, other.Request.LedgerReference = "wage", "rent"
+		f.accept(first, second, other)
+		keys := func(filter Filter) []string {
+			return mapped(ok(f.List(f.Context(), filter)).Payments, func(p payments.Payment) string { return p.IdempotencyKey })
+		}
+		f.equal(keys(Filter{LedgerReference: "wage"}), []string{"second", "first"})
+		f.equal(keys(Filter{LedgerReference: "wage", Direction: protocol.Deposits}), []string{"first"})
+	})
+}
