@@ -163,14 +163,19 @@ func (s *snapshot) queueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	return q
 }
 
-// valueOfNext returns the value of a lane's first n transfers in flight. The cursor's value has the void ones already.
+// valueOfNext returns the value of a lane's first n transfers in flight. The cursor's value has the void ones already, even those behind.
 func (s *snapshot) valueOfNext(ctx context.Context, lane int, n uint64) (protocol.Amount, error) {
 	cursor := s.inbox.Cursors[lane]
 	sent, err := s.sentThrough(ctx, lane, cursor.Count+n)
-	if err != nil || sent.Value.Cmp(cursor.Value) < 0 {
+	if err != nil {
 		return 0, err
 	}
-	return amountOf(new(big.Int).Sub(sent.Value, cursor.Value).Bytes()), nil
+	behind, err := s.voidValueAfter(ctx, lane, cursor.Count+n)
+	value := new(big.Int).Add(sent.Value, new(big.Int).SetUint64(uint64(behind)))
+	if err != nil || value.Cmp(cursor.Value) < 0 {
+		return 0, err
+	}
+	return amountOf(value.Sub(value, cursor.Value).Bytes()), nil
 }
 
 // errUnreadQueue takes the place of an answer that rests on a lane which the nodes did not show.

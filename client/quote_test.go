@@ -141,6 +141,14 @@ func TestNineLargeDepositsThatFitKeepOutNoSmallOne(t *testing.T) {
 	}
 }
 
+func TestAVoidDepositDoesNotMakeTheOneAheadOfItFit(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.StallBeforeAVoidDeposit(sender)
+	if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
+		t.Errorf("5 dollars do not fit: %+v", quote)
+	}
+}
+
 type withoutLogs struct{ ethrpc.Client }
 
 func (withoutLogs) Logs(context.Context, ethereum.FilterQuery) ([]types.Log, error) {

@@ -226,7 +226,7 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 		}
 	}
 	// A repair counts every void entry into the cursor's value in advance, also those behind this one.
-	voidBehind, err := s.voidValueAfter(ctx, entry)
+	voidBehind, err := s.voidValueAfter(ctx, entry.Lane, entry.Number())
 	needed := new(big.Int).Sub(run.At(entry.Number()).Value, s.inbox.Cursors[lane].Value)
 	if needed.Add(needed, bigOf(uint64(voidBehind))).Cmp(bigOf(uint64(room))) > 0 {
 		return transfer.ForCap, err

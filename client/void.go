@@ -68,12 +68,12 @@ func (s *snapshot) isVoid(ctx context.Context, id transfer.ID) (bool, error) {
 }
 
 // voidValueAfter adds up the void entries that wait behind an entry in its lane.
-func (s *snapshot) voidValueAfter(ctx context.Context, entry bridge.Queued) (value protocol.Amount, err error) {
-	if s.inbox.Epoch > 0 && s.voids[entry.Lane] == nil {
-		s.voids[entry.Lane], err = s.waitingVoids(ctx, entry.Lane)
+func (s *snapshot) voidValueAfter(ctx context.Context, lane int, entry uint64) (value protocol.Amount, err error) {
+	if s.inbox.Epoch > 0 && s.voids[lane] == nil {
+		s.voids[lane], err = s.waitingVoids(ctx, lane)
 	}
-	for number, amount := range s.voids[entry.Lane] {
-		if number > entry.Number() {
+	for number, amount := range s.voids[lane] {
+		if number > entry {
 			value += amount
 		}
 	}

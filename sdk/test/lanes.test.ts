@@ -6,7 +6,9 @@ import {
   custom,
   encodeAbiParameters,
   encodeEventTopics,
+  encodeFunctionResult,
   getAbiItem,
+  multicall3Abi,
   toHex,
   zeroAddress,
   zeroHash,
@@ -14,14 +16,15 @@ import {
 import type { Ledger } from '../src/client.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
 import { atBest, capWait } from '../src/model/queue.ts'
-import { readAhead } from '../src/reading/lanes.ts'
+import type { Head } from '../src/reading/head.ts'
+import { readAhead, voidsOf } from '../src/reading/lanes.ts'
 import type { Status } from '../src/reading/ledger.ts'
 
 const idle = { count: 0n, value: 0n }
 const sum = (amounts: number[]) => BigInt(amounts.reduce((total, amount) => total + amount, 0))
 
 /** Reads a largest lane with a room of 400, which has had some transfers in batches of two. */
-function read(amounts: number[], delivered: number, hasLogs = true): ReturnType<typeof readAhead> {
+function read(amounts: number[], delivered: number, hasLogs = true, voids: number[] = []): ReturnType<typeof readAhead> {
   const queued = getAbiItem({ abi: vaultAbi, name: 'Queued' })
   const [, , , ...fields] = queued.inputs
   const tally = (count: number) => ({
@@ -49,10 +52,12 @@ function read(amounts: number[], delivered: number, hasLogs = true): ReturnType<
   const status = {
     laneLimits: [1, 25, 250],
     outbox: [idle, idle, tally(amounts.length)],
-    cursors: [idle, idle, tally(delivered)],
+    epoch: BigInt(voids.length),
+    cursors: [idle, idle, { ...tally(delivered), value: sum(amounts.filter((_, i) => i < delivered || voids.includes(i + 1))) }],
     allowance: { dailyRoom: [400n, 0n, 400n] },
   } as unknown as Status
-  return readAhead({ bridge: zeroAddress, node: createClient({ transport }) } as unknown as Ledger, status, status)
+  const source = { bridge: zeroAddress, node: createClient({ transport }) } as unknown as Ledger
+  return readAhead(source, status, status, async () => voids.map(BigInt))
 }
 
 const amounts = [...Array<number>(9).fill(26), 250, 250, 30]
@@ -67,6 +72,23 @@ test('it finds how much of a lane fits', async () => {
 test('it finds a lane that is stuck at its first transfer', async () => {
   const { first, fitting } = await read([401, 30, 30], 0)
   assert.deepEqual([first[2], fitting[2]], [401, 0])
+})
+
+test('a void transfer takes no room, and gives none to those ahead of it', async () => {
+  assert.equal((await read([250, 200, 100, 250], 0, true, [3])).fitting[2], 250)
+  assert.equal((await read([100, 250, 100, 250], 0, true, [1])).fitting[2], 350)
+})
+
+test('it reads the void marks between two numbers', async () => {
+  const words = [(1n << 255n) | (1n << 10n) | (1n << 9n), 0b101n]
+  const returnData = words.map((word) => ({ success: true, returnData: toHex(word, { size: 32 }) }))
+  const answer = encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result: returnData })
+  const ledger = { inbox: zeroAddress, node: createClient({ transport: custom({ request: async () => answer }) }) }
+  assert.deepEqual(await voidsOf(ledger as unknown as Ledger, { hash: zeroHash } as unknown as Head)(2, 10n, 258n), [
+    11n,
+    256n,
+    257n,
+  ])
 })
 
 test('a lane that the node does not show leaves the wait open', async () => {

@@ -52,3 +52,12 @@ func TestNineLargeDepositsThatFitKeepOutNoSmallOne(t *testing.T) {
 		t.Errorf("the quote is %+v", q)
 	}
 }
+
+func TestAVoidDepositDoesNotMakeTheOneAheadOfItFit(t *testing.T) {
+	r := startReplica(t)
+	r.StallBeforeAVoidDeposit(alice)
+	r.index()
+	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
+		t.Errorf("the quote is %+v", q)
+	}
+}

@@ -9,7 +9,7 @@ import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { atBest, capWait, outlasts, type Queue } from '../model/queue.ts'
 import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
-import { inFlightOf, readAhead } from '../reading/lanes.ts'
+import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import type { View } from '../reading/rewound.ts'
@@ -95,7 +95,8 @@ export async function arrivalOf(
     ? await paidInstantly(trestle, source, sent, ledger && there && { ledger, head: there.head })
     : undefined
   const inFlight = there ? inFlightOf(outbox, there.status) : []
-  const ahead = { sent: inFlight.map(Number), ...(there && isDeposit ? await readAhead(source, outbox, there.status) : {}) }
+  const lanes = ledger && there && isDeposit ? await readAhead(source, outbox, there.status, voidsOf(ledger, there.head)) : {}
+  const ahead = { sent: inFlight.map(Number), ...lanes }
   const count: Arrival['count'] = (order, times) => {
     const lane = laneOf(outbox, order)
     inFlight[lane] = (inFlight[lane] ?? 0n) + times * toUnits(order.amount)

@@ -128,11 +128,22 @@ func (t *session) markOf(number uint64) (word uint64, bit int) {
 	return number / protocol.ChunkSize, int(number % protocol.ChunkSize)
 }
 
-// ValueBefore returns the value of all of a lane's entries before one, if the index has that entry.
+// ValueBefore returns the value of all of a lane's entries before one, if the index has that entry. Like the inbox's cursor,
+// it counts the void entries wherever they are.
 func (s *Snapshot) ValueBefore(source protocol.Side, lane int, number uint64) (_ protocol.Amount, isKnown bool, _ error) {
 	sent, err := s.sent(source, lane, number)
 	if sent == nil {
 		return 0, false, err
 	}
-	return sent.Ahead, true, nil
+	value, inbox := sent.Ahead, s.Tips[source.Other()].State
+	if inbox.Epoch == 0 {
+		return value, true, nil
+	}
+	voids, err := s.waitingVoids(source, lane, inbox.Cursors[lane].Count)
+	for _, void := range voids {
+		if void.Number >= number {
+			value += void.Amount
+		}
+	}
+	return value, true, err
 }

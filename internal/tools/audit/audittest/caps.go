@@ -24,6 +24,16 @@ func (w *World) StallTheTenthLargeDeposit(user common.Address) {
 	}
 }
 
+// StallBeforeAVoidDeposit leaves a daily room of 170,000. A deposit of 200,000 cannot move, and a repair has voided one of 30,000 behind it.
+func (w *World) StallBeforeAVoidDeposit(user common.Address) {
+	w.spendNineTenths(user, 2_000_000*protocol.Unit)
+	w.Send(protocol.Deposits, user, user, 200_000*protocol.Unit)
+	w.Send(protocol.Deposits, user, user, 30_000*protocol.Unit)
+	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
+	w.Repair()
+	w.Resume()
+}
+
 func (w *World) spendNineTenths(user common.Address, dailyCap protocol.Amount) {
 	const each = 25_000 * protocol.Unit
 	limits := w.Status(protocol.Brindle).Allowance.Limits
