@@ -9,8 +9,10 @@ Test: go test ./internal/services/gateway/treasury ./internal/services/api -run 
 
 **Fix.** The Go client, the command line, the SDK and the API call it `half_cancelled`: no deposit can pay it, and the ledgers cannot rule out an instant payment. Another `cancel` makes it `cancelled`.
 
-**Why not `cancelled`.** That the cancellation came before the first link would not prove it. A gateway may have signed a batch with the text before either, behind its first. A batch has no deadline, and no ledger shows when it was signed.
-A second reading agrees. By that reading, which no test shows, the first answer has the same gap if the key's owner cancels by hand while a new gateway's first batches are still in no block.
+**Why not `cancelled`.** The first answer stays true: since [slip-3](slip-3.md) a gateway signs no instant text before its first link is in a block, and then refuses one that Ashgrove has cancelled.
+A later reader cannot tell that case from a `cancel` that stopped between the ledgers, after such a batch was signed. The two differ only in whether the first link came before the cancellation.
+Brindle's state has only the last link, so that takes a search of the account's whole history, which has no bound and which nodes prune. The later answer is thus a "cannot tell", and never `unused` or `paid`.
+The other way out is to cancel every account's texts on Brindle too, which a depositor without gas there cannot do.
 
 **Test.** Both fail without the fix. The tests of [slip-2](slip-2.md) in Go and the SDK now expect the new state in place of `unused`. The SDK's, in `TestTheSDKPaysOnceByAnyPairOfWays`, fails without the fix too.
 

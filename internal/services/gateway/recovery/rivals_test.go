@@ -219,3 +219,30 @@ func TestAnOrderThatShowedItsTwinsTransferKeepsItThroughTwoLosses(t *testing.T) 
 		pay(w.StartSponsor(w.T, w.recovered(w.TempDir()), nil), shown)
 	})
 }
+
+func TestAnOrderThatWasBeingSentKeepsTheTransferOfTheOneThatItReplaced(t *testing.T) {
+	inWorld(t, func(w world) {
+		first, second := w.signedTwice()
+		live, backup := w.backUpQueued(first)
+		db := w.OpenStore(w.T, live)
+		must.Get(db.Cancel(w.Context(), store.IDOf(first[0].Key)))
+		db.Close()
+		w.Sleep(5 * time.Minute) // An order of that age is looked at once a minute.
+		p := w.StartSponsor(w.T, live, nil)
+		time.Sleep(10 * time.Second)
+		p.RefuseTransactions(true)
+		p.Accept(second...)
+		p.Await(payments.Sending, "", second...)
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Submit(w.Context(), customer, *first[0].Request.Order))
+		p.RefuseTransactions(false)
+		p.Await(payments.Succeeded, "", second...)
+		p.Kill()
+
+		p = w.StartSponsor(w.T, backup, nil)
+		must.Get(w.recover(p.Store))
+		pay(p, second)
+		p.Await(payments.Failed, "reference_used", first...)
+	})
+}

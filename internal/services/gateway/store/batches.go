@@ -150,6 +150,7 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	made := make([]change, 0, len(changes))
 	var orphans []int64
+	var delivered []claim
 	for i := range b.Members {
 		m := &b.Members[i]
 		next, isNamed := changes[m.Seq]
@@ -161,6 +162,9 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 				m.Dropped = m.lastNumber()
 			}
 			m.Progress, made = next, append(made, change{m.Seq, next})
+			if b.Route >= SponsoredDeposits && m.WasDelivered() {
+				delivered = append(delivered, claim{b.Route.Source(), m.Sender, m.Ref})
+			}
 		}
 	}
 	if err := t.loadSlots(mapped(made, func(c change) int64 { return c.seq })...); err != nil {
@@ -179,6 +183,7 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 		b.Number, t.endOf(&b), left, encodeRow(batchProgressFormat, &b))
 	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(&b), t.encodeEntries(&b))
 	t.announce(b.Number, made)
+	t.hastenRivals(b.Route, delivered)
 	return t.noteOrphans(orphans)
 }
 

@@ -112,6 +112,15 @@ func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Pay
 	})
 }
 
+// hastenRivals makes the deferred orders due whose references have been delivered. Only the note of a rival's end tells a recovery
+// that the transfer is not that one's.
+func (t *session) hastenRivals(route Route, delivered []claim) {
+	if len(delivered) > 0 && t.state.Routes[route].Deferred > 0 {
+		t.exec("UPDATE gateway_verdicts SET due = 1 WHERE due > 1 AND seq IN (SELECT seq FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0)",
+			mapped(delivered, claim.short))
+	}
+}
+
 // Promised returns those of some numbers that belong to a queued payment, unless it is withheld or refused.
 func (s *Store) Promised(ctx context.Context, numbers []client.WindowNumber) ([]client.WindowNumber, error) {
 	claimOf := func(n client.WindowNumber) claim {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -59,5 +60,19 @@ func TestLostRequestsWithOneReferenceComeBackInAnyOrder(t *testing.T) {
 			f.equal(empty.get("withheld").Reason.Code, Cancelling)
 			slices.Reverse(lost)
 		}
+	})
+}
+
+func TestAReplacedOrderIsDueOnceItsReferenceIsDelivered(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		replaced, refused, later := order("replaced"), payments.Reason{Code: OrderRefused}, time.Now().Add(time.Hour)
+		f.accept(replaced, order("other"))
+		f.judge(Verdict{Seq: 1, Reason: refused, Until: later}, Verdict{Seq: 2, Reason: refused, Until: later})
+		f.accept(signedAgain(replaced, "signed again"))
+		b := f.seal(SponsoredBurns, 1)
+		f.record(b, payments.Sent, b.Members)
+		f.equal(len(ok(f.term.Due(f.Context(), SponsoredBurns, 10))), 0)
+		f.record(b, payments.Delivered, b.Members)
+		f.equal(seqsOf(ok(f.term.Due(f.Context(), SponsoredBurns, 10))), []int64{1})
 	})
 }

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/store -run 'WasBeingSentKeeps|AReplacedOrderIsDue'
+
+# After a loss, an order that had succeeded failed, and the one that it replaced took its transfer
+
+**Found by** reading the fix of [depot-8c](depot-8c.md), and shown on simulated ledgers. Somebody submitted a cancelled order while its replacement was in a batch. The replacement `succeeded`, and the database was lost. Money moved once.
+
+**Cause.** Only the note of the first order's failure says whose the transfer is, and that order was looked at once a minute.
+
+**Fix.** When an order is delivered, its deferred rivals become due. They fail and are noted while the delivery becomes final. A loss within those few seconds is [ops-4b](ops-4b.md)'s.
+
+**Test.** The first fails without the fix.
+
+**Cost.** One more statement in a commit that records orders' deliveries, while their queue has deferred ones.
