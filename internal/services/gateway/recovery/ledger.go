@@ -198,7 +198,7 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 }
 
 // unpaid returns the members of a batch that are not among some payments, except those that a dropped copy delivered and that have yet to end.
-// The store queues them again, or notes them as orphans if they have ended.
+// The store queues them again, or notes them as orphans if they have ended across the bridge.
 func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
 	batch, err := l.Store.Batch(ctx, number)
 	if err == nil && batch.Route != store.Instant && len(missingFrom(paid, batch)) > 0 {
@@ -222,7 +222,7 @@ func missingFrom(paid []client.TaggedPayment, batch store.Batch) (seqs []int64) 
 		isPaid[payment.Ref] = true
 	}
 	for i := range batch.Members {
-		if m := &batch.Members[i]; !isPaid[m.Ref] && !m.Progress.Status.Ended() {
+		if m := &batch.Members[i]; !isPaid[m.Ref] && (!m.Progress.Status.Ended() || batch.Route == store.Instant) {
 			seqs = append(seqs, m.Seq)
 		}
 	}

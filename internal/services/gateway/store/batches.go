@@ -148,6 +148,9 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 }
 
 func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
+	if err := t.takeBackInstant(b, changes); err != nil {
+		return err
+	}
 	made := make([]change, 0, len(changes))
 	var orphans []int64
 	var delivered []claim
@@ -185,6 +188,22 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	t.announce(b.Number, made)
 	t.hastenRivals(b.Route, delivered)
 	return t.noteOrphans(orphans)
+}
+
+// takeBackInstant undoes the success of those members that no block will have, unless they are pruned. Unlike a transfer across the
+// bridge, an instant payment leaves nothing standing once a reorg has dropped it.
+func (t *session) takeBackInstant(b Batch, changes map[int64]payments.Progress) error {
+	for i := 0; i < len(b.Members) && b.Route == Instant; i++ {
+		if m := &b.Members[i]; m.Progress.Status == payments.Succeeded && changes[m.Seq].Status == payments.Queued {
+			if err := t.loadSlots(m.Seq); err != nil {
+				return err
+			}
+			if t.slot(m.Seq).stage != vacant {
+				m.Progress = payments.Progress{Status: payments.Sending}
+			}
+		}
+	}
+	return nil
 }
 
 func isSameProgress(a, b payments.Progress) bool {

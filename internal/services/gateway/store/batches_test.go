@@ -149,3 +149,19 @@ func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 		f.equal(oldest(), f.get("0").Created)
 	})
 }
+
+func TestAnInstantPaymentThatIsPrunedIsNotQueuedAgain(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		pruned := deposit("pruned")
+		pruned.Route = Instant
+		f.accept(pruned)
+		b := f.plan(Instant, 1)
+		b.Link = client.NewLink(client.LinkHash{})
+		b = ok(f.term.Seal(f.Context(), []Batch{b}, nil))[0]
+		f.record(b, payments.Succeeded, b.Members)
+		f.is(f.Prune(f.Context(), -time.Hour), nil)
+		f.is(f.term.Carried(f.Context(), b.Number, b.seqs()), nil)
+		f.equal(ok(f.Backlog(f.Context())).Routes[Deposits].Queued, int64(0))
+		f.equal(len(f.queue(Instant)), 0)
+	})
+}

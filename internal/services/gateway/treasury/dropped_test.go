@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -115,4 +116,36 @@ func TestARecoveryDoesNotCancelAPaymentThatItsLedgerReferenceHasMade(t *testing.
 		p.Await(payments.Cancelled, "", both[1])
 		p.ExpectHolds(shop, 0, dollar)
 	})
+}
+
+func TestAnInstantPaymentThatWasDroppedAfterItSucceededIsMadeAgain(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"after the pause of a repair": false, "after a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				p := l.StartPayer(t, folder, 10*dollar)
+				payOne(p, "first", store.Instant)
+				dropped := payOne(p, "dropped", store.Instant)
+				if !isRecovered {
+					payOne(p, "released", store.Burns)
+				}
+				p.Kill()
+				if dropFrom(l, protocol.Brindle, dropped.Source.Block); isRecovered {
+					must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+				} else {
+					govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+					p = l.StartPayer(t, folder, 10*dollar)
+					time.Sleep(time.Minute)
+					p.Kill()
+					govern(l, repairAndResume)
+				}
+				p = l.StartPayer(t, folder, 10*dollar)
+				payOne(p, "later", store.Instant)
+				again := p.Await(payments.Succeeded, "", some("dropped", 1, store.Instant, shop, dollar)...)
+				if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar || again.Source == dropped.Source {
+					t.Errorf("the recipient has %s, and the payment is %+v", has, again.Progress)
+				}
+			})
+		})
+	}
 }
