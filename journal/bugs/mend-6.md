@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/s
 
 **Fix.** When an order is delivered, its deferred rivals become due. They fail and are noted while the delivery becomes final. A loss within those few seconds is [ops-4b](ops-4b.md)'s.
 
-**Test.** The first fails without the fix.
+**Test.** The first fails without the fix. Two tests need a loss while the replaced order still waits, so they now stop the gateway once the replacement is in a block, and not after its success.
 
 **Cost.** One more statement in a commit that records orders' deliveries, while their queue has deferred ones.

@@ -74,7 +74,7 @@ func TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement(t *testing.T) {
 				w.Sleep(5 * time.Minute) // An order of that age is looked at once a minute.
 				p := w.StartSponsor(w.T, live, nil)
 				time.Sleep(10 * time.Second)
-				if pay(p, second); hasEnded {
+				if putInBlock(p, second); hasEnded {
 					p.Await(payments.Failed, "reference_used", first...)
 				} else {
 					p.Await(payments.Queued, store.Cancelling, first...)

@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/transfer"
 )
 
 // signedTwice returns two orders for one transfer, under two keys.
@@ -18,6 +19,12 @@ func (w world) signedTwice() (first, second []store.Submission) {
 	first, second = w.orders(1, time.Hour)[1:2], w.orders(1, 2*time.Hour)[1:2]
 	second[0].Key = "second"
 	return first, second
+}
+
+// putInBlock returns before the order is delivered, at which its rivals would end.
+func putInBlock(p *gatewaytest.Payer, order []store.Submission) {
+	p.Accept(order...)
+	p.Await(payments.Sent, string(transfer.ForDepth), order...)
 }
 
 // recoverWithoutLogs reads the notes in one run, and reviews the orders in another, whose nodes have pruned their logs.
@@ -48,7 +55,7 @@ func TestAReplacedOrderLeavesTheTransferToItsLostReplacement(t *testing.T) {
 				w.Sleep(5 * time.Minute) // An order of that age is looked at once a minute.
 				p := w.StartSponsor(w.T, live, nil)
 				time.Sleep(10 * time.Second)
-				pay(p, second)
+				putInBlock(p, second)
 				p.Await(payments.Queued, store.Cancelling, first...)
 				p.Kill()
 				time.Sleep(2 * time.Minute)
