@@ -33,7 +33,7 @@ type Config struct {
 	HTTP           *http.Client // optional
 }
 
-// Client calls a gateway, and is safe for concurrent use. When it gets no answer, a 429 or a 5xx, it repeats the request
+// Client calls a gateway, and is safe for concurrent use. When it gets no answer, a 429, a 5xx or a proxy's 404, it repeats the request
 // at the next replica, until the call's context ends. A refusal is an *Error.
 type Client struct {
 	config Config
@@ -121,7 +121,7 @@ func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, r
 		return nil, fmt.Errorf("%w: it gave %d results for %d payments", ErrUnknown, len(answer.Results), len(part))
 	}
 	for at, result := range answer.Results {
-		if result.Error != nil && isTemporary(result.Error.Status) {
+		if result.Error != nil && result.Error.isTemporary() {
 			again = append(again, part[at])
 		} else {
 			results[part[at]] = result

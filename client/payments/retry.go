@@ -33,8 +33,11 @@ type outgoing struct {
 	isInDoubt *bool
 }
 
-func isTemporary(status int) bool {
-	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
+// isTemporary reports that an answer is no refusal. A proxy says 404 while it has no route to its replica, and when it lacks the
+// page for a 502 or a 504.
+func (e *Error) isTemporary() bool {
+	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout || e.Status >= http.StatusInternalServerError ||
+		e.Status == http.StatusNotFound && e.Code != NotFound
 }
 
 // mayPass reports that the same request could be accepted a moment later, or by another replica.
@@ -47,13 +50,13 @@ func (e *Error) mayPass() bool {
 // mayArrive reports whether an attempt that failed may have been carried out, or may be yet.
 func mayArrive(failure error) bool {
 	if refusal, ok := errors.AsType[*Error](failure); ok {
-		return refusal.Status != http.StatusTooManyRequests
+		return refusal.isTemporary() && refusal.Status != http.StatusTooManyRequests
 	}
 	step, ok := errors.AsType[*net.OpError](failure)
 	return !ok || step.Op != "dial"
 }
 
-// call asks each replica in turn, and pauses after each round.
+// call asks each replica in turn, and pauses after each round. A proxy's refusal stands only if every replica gives one.
 func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer, err error) {
 	isInDoubt := cmp.Or(out.isInDoubt, new(bool))
 	var body []byte
@@ -63,20 +66,25 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 		}
 	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		first, pause := int(c.preferred.Load()), backoff
+		first, pause, refusals := int(c.preferred.Load()), backoff, 0
 		for turn := range c.config.URLs {
 			var answer Answer
 			replica := (first + turn) % len(c.config.URLs)
 			retryAfter, failure := c.attempt(ctx, c.config.URLs[replica], out, body, &answer)
-			if refusal, isAnswered := errors.AsType[*Error](failure); failure == nil || isAnswered && !isTemporary(refusal.Status) {
+			refusal, isRefused := errors.AsType[*Error](failure)
+			if isRefused = isRefused && !refusal.isTemporary(); isRefused {
+				refusals++
+			}
+			if failure == nil || isRefused && (refusal.Code != "" || refusals == len(c.config.URLs)) {
 				c.preferred.CompareAndSwap(int64(first), int64(replica))
-				if isAnswered && *isInDoubt && refusal.mayPass() {
+				if isRefused && *isInDoubt && refusal.mayPass() {
 					return none, fmt.Errorf("%w (%s; then %s)", ErrUnknown, err.Error(), refusal.Message)
 				}
 				return answer, failure
 			}
 			*isInDoubt = *isInDoubt || mayArrive(failure)
-			if pause = max(pause, retryAfter); err == nil || ctx.Err() == nil {
+			// Retry-After speaks for one replica, and the pause holds up them all.
+			if pause = max(pause, min(retryAfter, maxBackoff)); err == nil || ctx.Err() == nil {
 				err = failure
 			}
 		}

@@ -1,12 +1,15 @@
 package payments
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"trestle.example/trestle/internal/plumbing/must"
 )
@@ -37,4 +40,77 @@ func TestARefusalThatMayPassDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// replicas serve a client in memory, each at the host of its name.
+type replicas map[string]http.HandlerFunc
+
+func (all replicas) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	all[r.URL.Host](answer, r)
+	return answer.Result(), nil
+}
+
+func between(first, second http.HandlerFunc) *Client {
+	transport := replicas{"first": first, "second": second}
+	return must.Get(Open(Config{APIKey: "k", URLs: []string{"http://first", "http://second"}, HTTP: &http.Client{Transport: transport}}))
+}
+
+func answering(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, status) }
+}
+
+func TestOnlyTheGatewaysOwnAnswerIsADenial(t *testing.T) {
+	var (
+		found     = answering(http.StatusOK, `{"id":"pay_1"}`)
+		denied    = answering(http.StatusNotFound, `{"error":{"status":404,"code":"not_found"}}`)
+		limited   = answering(http.StatusForbidden, `{"error":{"status":403,"code":"limit_exceeded"}}`)
+		unrouted  = answering(http.StatusNotFound, "404 page not found")
+		forbidden = answering(http.StatusForbidden, "<html>")
+	)
+	for name, c := range map[string]struct {
+		first, second http.HandlerFunc
+		want          error
+	}{
+		"a proxy's 404":                    {unrouted, found, nil},
+		"a proxy's 404 in JSON":            {answering(http.StatusNotFound, `{"error":{"code":"NO_ROUTE"}}`), found, nil},
+		"a proxy's 403":                    {forbidden, found, nil},
+		"the gateway's 404":                {denied, found, NotFound},
+		"the gateway's 404 after another":  {unrouted, denied, NotFound},
+		"only proxies' 404s":               {unrouted, unrouted, ErrUnknown},
+		"only proxies' 403s":               {forbidden, forbidden, Code("")},
+		"a proxy's 403 and an outage":      {answering(http.StatusBadGateway, ""), forbidden, ErrUnknown},
+		"a limit after a 404 that may lie": {unrouted, limited, ErrUnknown},
+		"a limit after a proxy's 403":      {forbidden, limited, LimitExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				if _, err := between(c.first, c.second).Cancel(ctx, "pay_1"); !errors.Is(err, c.want) {
+					t.Errorf("got %v, want %v", err, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestOneReplicasRetryAfterDoesNotKeepACallFromTheOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		restarting := func(w http.ResponseWriter, _ *http.Request) {
+			if time.Since(start) < time.Second {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+			fmt.Fprint(w, `{"id":"pay_1"}`)
+		}
+		inMaintenance := func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", "3600")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, err := between(restarting, inMaintenance).Create(t.Context(), "key", Request{})
+		if took := time.Since(start); err != nil || took > 2*time.Second {
+			t.Errorf("after %v, Create gives %v", took, err)
+		}
+	})
 }

@@ -51,8 +51,8 @@ const anyReplica = 'http://replica.invalid'
 const showsPayments = /^\/v1\/(transfers|transactions|quote|statement)/
 
 /**
- * Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. It asks for answers
- * that have reached the blocks in `seen`.
+ * Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited, or a proxy
+ * answers in its place. It asks for answers that have reached the blocks in `seen`.
  */
 export function createApi(urls: string | readonly string[], seen: Seen = { minBlock: '' }): Api {
   const replicas = [urls]
@@ -68,12 +68,16 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
     const path = [pathname, String(searchParams)].filter(Boolean).join('?')
     let failure: Response | undefined
     let stale: Response | undefined
+    let foreign: Response | undefined
     let cause: unknown
     for (const replica of [...replicas]) {
       try {
         const { response, body } = await turns.run(() => fetchWhole(replica + path, signal), { signal })
+        const { as_of, behind = as_of?.behind, detail } = fieldsOf(body) // The status of a replica that is catching up names no blocks.
         if (response.status >= 500 || response.status === 429) failure = response
-        else if (isBehind(body)) stale ??= response
+        else if (response.status === 404 && !as_of) cause = new Error(detail ?? 'Something else answered with status 404.')
+        else if (behind === true) stale ??= response
+        else if (response.ok ? isPage(response) : !as_of && !detail) foreign = response
         else return response
       } catch (error) {
         if (signal.aborted) throw aborted(signal.reason)
@@ -81,7 +85,7 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
       }
       replicas.push(...replicas.splice(replicas.indexOf(replica), 1))
     }
-    const lastResort = stale ?? failure
+    const lastResort = stale ?? failure ?? (cause ? undefined : foreign)
     if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
@@ -110,12 +114,14 @@ async function fetchWhole(url: string, signal: AbortSignal): Promise<{ response:
   return { response: new Response(body, streamed), body }
 }
 
-function isBehind(body: string): boolean {
+const isPage = ({ headers }: Response): boolean => headers.get('Content-Type')?.startsWith('text/html') ?? false
+
+/** Each of the API's problems has a `detail`, and one that denies a transfer has `as_of` too. */
+function fieldsOf(body: string): { as_of?: Schemas['AsOf']; behind?: boolean; detail?: string } {
   try {
-    const { as_of, behind } = JSON.parse(body) // The status of a replica that is catching up names no blocks.
-    return (behind ?? as_of.behind) === true
+    return Object(JSON.parse(body))
   } catch {
-    return false // A problem has no `as_of`, unless it is a 404.
+    return {}
   }
 }
 

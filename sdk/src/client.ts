@@ -9,6 +9,7 @@ import { withDeadlines } from './plumbing/deadline.ts'
 import { Overlap } from './plumbing/overlap.ts'
 import type { Semaphore } from './plumbing/semaphore.ts'
 import { shared } from './plumbing/shared.ts'
+import { leavingSilentSockets } from './plumbing/socket.ts'
 import { repeatingTornReads } from './plumbing/torn.ts'
 import { InstantApi } from './reading/instant-api.ts'
 
@@ -96,7 +97,7 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
   const name = end.name ?? { ashgrove: 'Ashgrove', brindle: 'Brindle' }[side]
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
-  const transport = shared(repeatingTornReads(withDeadlines(given), end.chain_id))
+  const transport = shared(repeatingTornReads(withDeadlines(leavingSilentSockets(given)), end.chain_id))
   return {
     ...end,
     side,

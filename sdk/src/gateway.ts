@@ -62,7 +62,9 @@ const statementTimeout = 60_000
 
 const textOf = (time: Date | string) => (time instanceof Date ? time.toISOString() : time)
 const periodParams = ({ from, to }: Period) => ({ query: { from: textOf(from), to: textOf(to) } })
-const isTemporary = (status = 0) => status === 408 || status === 429 || status >= 500
+/** A proxy says 404 while it has no route to its replica, and when it lacks the page for a 502 or a 504. */
+const isTemporary = ({ status = 0, code }: { status?: number; code?: string } = {}): boolean =>
+  status === 408 || status === 429 || status >= 500 || (status === 404 && code !== 'not_found')
 /** The status text of an attempt whose connection was refused. */
 const unsent = 'Not Sent'
 
@@ -74,7 +76,10 @@ const unsent = 'Not Sent'
 const mayPass = ({ code }: { code: string }): boolean =>
   ['proxy_refused', 'unauthorized', 'forbidden', 'limit_exceeded', 'reference_in_use'].includes(code)
 
-/** When a call gets no answer, a 429 or a 5xx, it repeats its request at the next replica, until its signal aborts. */
+/**
+ * When a call gets no answer, a 429, a 5xx or a proxy's 404, it repeats its request at the next replica, until its signal aborts.
+ * A proxy's refusal stands only if every replica gives one.
+ */
 export class Gateway {
   readonly #client: Client<paths>
   readonly #replicas: string[]
@@ -120,7 +125,7 @@ export class Gateway {
         throw error instanceof GatewayError && results.length > 0 ? new NoAnswerError(error) : error // Earlier parts are stored.
       })
       for (const [at, [i]] of part.entries()) results[i] = answer.results[at] as Result
-      const again = part.filter(([i]) => isTemporary(results[i]?.error?.status))
+      const again = part.filter(([i]) => isTemporary(results[i]?.error))
       open.unshift(...again)
       if (again.length > 0) await nextTick(maxBackoff, options.signal)
     }
@@ -180,12 +185,15 @@ export class Gateway {
     let cause: unknown
     let isInDoubt = false
     for (let backoff = firstBackoff; !signal?.aborted; backoff = Math.min(2 * backoff, maxBackoff)) {
+      let refusals = 0
       for (const baseUrl of [...this.#replicas]) {
         const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, options) })
         if (data !== undefined) return data
         const failure = new GatewayError(response.status, Object(Object(error).error))
-        if (!isTemporary(response.status)) throw isInDoubt && mayPass(failure) ? new NoAnswerError(failure) : failure
-        if (!isInDoubt && response.status !== 429 && response.statusText !== unsent) {
+        if (!isTemporary(failure)) {
+          const stands = failure.code !== 'proxy_refused' || ++refusals === this.#replicas.length
+          if (stands) throw isInDoubt && mayPass(failure) ? new NoAnswerError(failure) : failure
+        } else if (!isInDoubt && response.status !== 429 && response.statusText !== unsent) {
           isInDoubt = true
           options.onDoubt?.()
         }

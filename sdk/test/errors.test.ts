@@ -5,19 +5,9 @@ import { test } from 'node:test'
 import * as sdk from '@trestle/sdk'
 import { custom, http, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { deployment } from './offline.ts'
 
 const read = (path: string): string => readFileSync(new URL(path, import.meta.url), 'utf8')
-const contract = toHex(1, { size: 20 })
-const end = {
-  bridge: contract,
-  token: contract,
-  inbox: contract,
-  custodian: contract,
-  reader: contract,
-  sponsor: contract,
-  deployed_at: 0,
-}
-const deployment = { ashgrove: { ...end, chain_id: 1 }, brindle: { ...end, chain_id: 2 } }
 const account = privateKeyToAccount(generatePrivateKey())
 const { address } = account
 const order = sdk.deposit({ to: address, amount: '1', reference: 'invoice-1' })
@@ -46,7 +36,14 @@ test("a node's failure has a code in every action, and keeps its words", async (
   const trestle = through(() => Promise.reject(new Error('the node is down')), 'http://127.0.0.1')
   const [direction, references] = ['deposits', ['invoice-1']] as const
   const signature = toHex(1, { size: 65 })
-  const authorization = { order, from: address, bridge: contract, batches: zeroHash, validBefore: 2 ** 31, signature }
+  const authorization = {
+    order,
+    from: address,
+    bridge: deployment.ashgrove.bridge,
+    batches: zeroHash,
+    validBefore: 2 ** 31,
+    signature,
+  }
   const calls = [
     () => sdk.authorize(trestle, { account, order }),
     () => sdk.balance(trestle, { direction, address }),

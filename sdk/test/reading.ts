@@ -221,7 +221,7 @@ await play({
       [410, horizon, 'not_indexed'],
       [200, { ...page, ...horizon, transfers: [{ ...page.transfers[0], ref: zeroHash }] }, 'not_indexed'],
       [403, {}, 'api_refused'],
-      [404, horizon, 'not_indexed'],
+      [404, { ...horizon, as_of: page.as_of }, 'not_indexed'],
     ] as const) {
       const replica: typeof fetch = async (url, init) => {
         now = Date.now()

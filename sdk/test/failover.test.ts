@@ -1,0 +1,168 @@
+// It needs no network: replicas and nodes are stand-ins for `fetch` and `WebSocket`.
+import assert from 'node:assert/strict'
+import { type TestContext, test } from 'node:test'
+import * as sdk from '@trestle/sdk'
+import { custom, fallback, type Transport, webSocket, zeroHash } from 'viem'
+import { deployment } from './offline.ts'
+
+type Replica = () => Response
+const urls = ['http://127.0.0.1:1', 'http://127.0.0.1:2']
+const page =
+  (status: number): Replica =>
+  () =>
+    new Response('<html>', { status, headers: { 'Content-Type': 'text/html' } })
+const json =
+  (status: number, body: object): Replica =>
+  () =>
+    Response.json(body, { status })
+const down: Replica = () => assert.fail('it is down')
+
+function serve(t: TestContext, first: Replica, second: Replica): void {
+  t.mock.restoreAll()
+  t.mock.method(globalThis, 'fetch', async (to: Request | string) =>
+    new Request(to).url.startsWith(`${urls[0]}/`) ? first() : second(),
+  )
+}
+
+test("only the API's own answer denies a transfer", async (t) => {
+  const found = json(200, { transfers: [], as_of: { behind: false } })
+  const denied = json(404, { detail: 'There is none.', as_of: { behind: false } })
+  for (const [first, second, outcome] of [
+    [page(404), found, 'found'],
+    [page(403), found, 'found'],
+    [page(200), found, 'found'],
+    [json(404, { detail: 'There is no such operation.' }), found, 'found'],
+    [denied, found, 'not_found 404'],
+    [page(404), denied, 'not_found 404'],
+    [page(404), page(404), 'api_unavailable 0'],
+    [page(403), down, 'api_unavailable 0'],
+    [page(403), page(403), 'api_refused 403'],
+    [json(422, { detail: 'That is no hash.' }), found, 'api_refused 422'],
+  ] as const) {
+    serve(t, first, second)
+    const asked = sdk.getTransfers({ api: sdk.createApi(urls) }, { tx: zeroHash })
+    assert.equal(await asked.then(() => 'found').catch(({ code, status }) => `${code} ${status}`), outcome)
+  }
+})
+
+test("only the gateway's own answer denies a payment", async (t) => {
+  const found = json(200, { id: 'found' })
+  const refusal = (status: number, code: string): Replica => json(status, { error: { status, code } })
+  for (const [first, second, outcome] of [
+    [page(404), found, 'found'],
+    [refusal(404, 'NO_ROUTE'), found, 'found'],
+    [page(403), found, 'found'],
+    [() => new Response('', { status: 503, headers: { 'Retry-After': '3600' } }), found, 'found'],
+    [refusal(404, 'not_found'), found, 'not_found'],
+    [page(404), refusal(404, 'not_found'), 'not_found'],
+    [page(404), page(404), 'no_answer'],
+    [down, page(403), 'no_answer'],
+    [page(403), page(403), 'proxy_refused'],
+    [page(404), refusal(403, 'limit_exceeded'), 'no_answer'],
+    [page(403), refusal(403, 'limit_exceeded'), 'limit_exceeded'],
+  ] as const) {
+    const afterOneRound = new AbortController()
+    serve(t, first, () => {
+      afterOneRound.abort()
+      return second()
+    })
+    const asked = new sdk.Gateway({ urls, apiKey: 'k' }).cancel('pay_1', afterOneRound)
+    assert.equal(await asked.then(({ id }) => id).catch(({ code }) => code), outcome)
+  }
+})
+
+/** Answers every request but those for logs, until it is made silent. */
+class Socket extends EventTarget {
+  static readonly CONNECTING = 0
+  static all: Socket[] = []
+  static isNodePaused = false
+  readyState = Socket.isNodePaused ? Socket.CONNECTING : 1
+  isSilent = false
+  isClosed = false
+  requests = 0
+
+  constructor() {
+    super()
+    Socket.all.push(this)
+  }
+
+  send(text: string): void {
+    const { id, method } = JSON.parse(text)
+    this.requests++
+    if (this.isSilent || method === 'eth_getLogs') return
+    this.dispatchEvent(new MessageEvent('message', { data: JSON.stringify({ id, result: '0x1' }) }))
+  }
+
+  close(): void {
+    this.isClosed = true
+  }
+}
+Object.assign(globalThis, { WebSocket: Socket })
+
+/** Lets all run that waits for no timer, until a condition holds or the test has ended. */
+async function until({ signal, mock }: TestContext, holds: () => unknown): Promise<void> {
+  do {
+    mock.timers.tick(0)
+    await new Promise((resolve) => setImmediate(resolve))
+  } while (!holds() && !signal.aborted)
+}
+
+const socketTo = (name: string): Transport => webSocket(`ws://${name}.invalid`, { keepAlive: false, retryCount: 0 })
+const bounded = { timeout: 60_000 }
+
+/** Returns a node that has answered once, and its connection. `stall` lets a request and its timeout pass. */
+async function connect(t: TestContext, ashgrove: Transport) {
+  Object.assign(Socket, { all: [], isNodePaused: false })
+  const node = sdk.createTrestle({ deployment, ashgrove }).ledgers.deposits?.node ?? assert.fail()
+  await node.request({ method: 'eth_blockNumber' })
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  const socket = Socket.all[0] ?? assert.fail()
+  const stall = async (): Promise<unknown> => {
+    const before = socket.requests
+    const outcome = node.request({ method: 'eth_getLogs', params: [{}] }).catch(({ name }) => name)
+    await until(t, () => socket.requests > before)
+    t.mock.timers.tick(10_000)
+    await until(t, () => socket.requests > before + 1)
+    return outcome
+  }
+  return { node, socket, stall }
+}
+
+for (const [name, transport] of [
+  ['alone', socketTo('alone')],
+  ['in a fallback', fallback([socketTo('listed')], { retryCount: 0 })],
+] as const) {
+  test(`a WebSocket that has gone silent is replaced, ${name}`, bounded, async (t) => {
+    const { node, socket, stall } = await connect(t, transport)
+    socket.isSilent = true
+    assert.equal(await stall(), 'TimeoutError')
+    t.mock.timers.tick(10_000)
+    await until(t, () => socket.isClosed)
+    t.mock.timers.tick(2000)
+    await until(t, () => Socket.all.length === 3)
+    assert.equal(await node.request({ method: 'eth_blockNumber' }), '0x1')
+    assert.deepEqual(
+      Socket.all.map(({ isClosed }) => isClosed),
+      [true, true, false],
+    )
+  })
+}
+
+test('a WebSocket is kept after one slow request', bounded, async (t) => {
+  const { node, socket, stall } = await connect(t, socketTo('slow'))
+  assert.equal(await stall(), 'TimeoutError')
+  t.mock.timers.tick(10_000)
+  assert.equal(await node.request({ method: 'eth_blockNumber' }), '0x1')
+  assert.deepEqual([Socket.all.length, socket.isClosed], [1, false])
+})
+
+test("a paused node's WebSocket is kept, so that a fallback still goes on to the next node", bounded, async (t) => {
+  const { socket, stall } = await connect(t, fallback([socketTo('paused'), custom({ request: async () => 'from the next' })]))
+  socket.isSilent = Socket.isNodePaused = true
+  assert.equal(await stall(), 'from the next')
+  t.mock.timers.tick(10_000)
+  await until(t, () => Socket.all.length === 2)
+  t.mock.timers.tick(10_000)
+  assert.equal(await stall(), 'from the next')
+  assert.equal(socket.isClosed, false)
+})
