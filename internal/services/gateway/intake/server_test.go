@@ -145,8 +145,11 @@ func TestTheClientTakesNoStrangersAnswerForTheGateways(t *testing.T) {
 	f := newFixture(t)
 	// A redirect turns a POST into a GET, whose answer is a list.
 	moved := serve(t, http.RedirectHandler(f.url+"/v1/payments", http.StatusMovedPermanently))
-	if got, err := f.as("all", moved).Create(t.Context(), "key", toBob(5)); err == nil {
+	if got, err := must.Get(payments.Open(payments.Config{URLs: []string{moved}, APIKey: "all"})).Create(t.Context(), "key", toBob(5)); err == nil {
 		t.Errorf("a redirect gave %+v", got)
+	}
+	if got, err := f.as("all", moved).Create(t.Context(), "key", toBob(5)); err != nil || got.Status != payments.Queued {
+		t.Errorf("the replica after a redirect gave %+v, %v", got, err)
 	}
 	// The first replica may have known the API key, and stored the payment.
 	dying := serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
