@@ -3,10 +3,12 @@ package intake
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"trestle.example/trestle/client/payments"
@@ -51,4 +53,25 @@ func TestARequestThatAProxyHeldIsNotPaidAfterALaterCallWasRefused(t *testing.T) 
 			f.wantStored(2)
 		})
 	}
+}
+
+func TestAKeyThatAFastClockHasStampedNamesTheCause(t *testing.T) {
+	f, request := newFixture(t), toBob(5)
+	request.LedgerReference = "invoice 1"
+	must.Get(f.as("all").Create(t.Context(), "first", request))
+	sendAt := func(sent string) *httptest.ResponseRecorder {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/payments", bytes.NewReader(must.Get(json.Marshal(request))))
+		r.Header = http.Header{"Authorization": {"Bearer all"}, "Content-Type": {"application/json"}, "Idempotency-Key": {"second"}, "Trestle-Sent": {sent}}
+		answer := httptest.NewRecorder()
+		f.handler.ServeHTTP(answer, r)
+		return answer
+	}
+	f.wantRefusal("the fast clock", sendAt("2000"), payments.ReferenceInUse, "")
+	request.LedgerReference = "invoice 2"
+	if answer := sendAt("1000"); answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), "clock") {
+		t.Errorf("a slower clock gets %d %s", answer.Code, answer.Body)
+	}
+	f.wantStored(1)
+	sendAt("2001")
+	f.wantStored(2)
 }

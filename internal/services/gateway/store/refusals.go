@@ -8,7 +8,7 @@ import (
 )
 
 // ErrOvertaken keeps a request that was held up on its way from being paid after its caller has been told no.
-var ErrOvertaken = errors.New("a request with this key that was sent later has been refused; send it anew if you still want it paid")
+var ErrOvertaken = errors.New("a request with this key and a later Trestle-Sent has been refused; send it anew if you still want it paid, and if this goes on, check that the clocks of your machines agree")
 
 // refusalsMigration adds, for each key that has been refused within the retention, when the last such request was sent, by its caller's clock.
 var refusalsMigration = migration{statements: `
