@@ -40,13 +40,19 @@ func (v *view) paidInPlaceOf(ctx context.Context, hash common.Hash) common.Hash 
 	return v.paidBy(ctx, from, ref)
 }
 
-// orderIn returns the sender and the reference of a call that sends one transfer, and otherwise a zero reference.
-func orderIn(tx *types.Transaction) (from common.Address, ref common.Hash) {
+// senderOf returns zero if the signature is invalid.
+func senderOf(tx *types.Transaction) common.Address {
 	var signer types.Signer = types.HomesteadSigner{}
 	if tx.Protected() {
 		signer = types.LatestSignerForChainID(tx.ChainId())
 	}
-	from, _ = types.Sender(signer, tx)
+	from, _ := types.Sender(signer, tx)
+	return from
+}
+
+// orderIn returns the sender and the reference of a call that sends one transfer, and otherwise a zero reference.
+func orderIn(tx *types.Transaction) (from common.Address, ref common.Hash) {
+	from = senderOf(tx)
 	for _, contract := range []abi.ABI{vault.GetABI(), minter.GetABI()} {
 		method, err := contract.MethodById(tx.Data())
 		if err != nil {

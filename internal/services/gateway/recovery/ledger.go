@@ -37,7 +37,7 @@ type ledger struct {
 }
 
 func (l *ledger) recover(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.requeueUnsettled} {
+	for _, step := range []func(context.Context) error{l.cut, l.reopenStranded, l.listUnsettled, l.readBack, l.requeueUnsettled} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -103,14 +103,23 @@ func (l *ledger) moveCut(ctx context.Context, notes ...byte) (err error) {
 
 func (l *ledger) listUnsettled(ctx context.Context) error {
 	l.unsettled, l.after = map[client.LinkHash]int64{}, l.at.Cut.Block
+	return l.eachLinked(ctx, func(batch store.Batch) {
+		if !batch.IsCarried {
+			l.unsettled[batch.Link.Hash()], l.after = batch.Number, min(l.after, batch.After)
+		}
+	})
+}
+
+// eachLinked visits the open batches of the ledger's chain.
+func (l *ledger) eachLinked(ctx context.Context, visit func(store.Batch)) error {
 	for number := int64(0); ; {
 		page, err := l.Store.OpenBatches(ctx, number, batchesPerPage)
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		for _, batch := range page {
-			if number = batch.Number; batch.Route.Source() == l.side && batch.Link != (client.Link{}) && !batch.IsCarried {
-				l.unsettled[batch.Link.Hash()], l.after = number, min(l.after, batch.After)
+			if number = batch.Number; batch.Route.Source() == l.side && batch.Link != (client.Link{}) {
+				visit(batch)
 			}
 		}
 	}

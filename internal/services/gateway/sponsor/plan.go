@@ -94,7 +94,8 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	}
 	var adopted []store.Payment
 	var members []store.Member
-	for _, p := range paid {
+	var lostIn []uint64
+	for n, p := range paid {
 		m := memberOf(&p)
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
 			supplanted[p.Seq] = adopted[i]
@@ -110,10 +111,13 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: time.Now().Add(longestDeferral)})
 		} else {
 			adopted, members = append(adopted, p), append(members, m)
+			if block := offers[n].SponsoredIn; block != 0 {
+				lostIn = append(lostIn, block)
+			}
 		}
 	}
 	if len(members) > 0 {
-		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: members})
+		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: members, LostIn: lostIn})
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 				continue
 			}
 			if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
+				t.state.Books.Ledgers[sealed[i].Route.Source()].addGaps(sealed[i].LostIn)
 				t.enter(&sealed[i], undated)
 			}
 			t.askForNotes(sealed[i].seqs()) // No ledger shows that the transfers are theirs.

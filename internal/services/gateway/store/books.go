@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -39,6 +40,19 @@ func (b *Booked) widenGap(first, cut uint64) {
 	}
 	gap := &b.Gaps[len(b.Gaps)-1]
 	gap.First = min(gap.First, first)
+}
+
+// addGaps has the gaps cover some blocks. A cut shuts out linked batches, but a lost transaction with orders can still run after it.
+func (b *Booked) addGaps(blocks []uint64) {
+	for _, block := range blocks {
+		if !b.isLost(block) {
+			b.Gaps = append(b.Gaps, Gap{block, block})
+		}
+	}
+}
+
+func (b *Booked) isLost(block uint64) bool {
+	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.First <= block && block <= gap.Last })
 }
 
 // Cost is a transaction of one of the gateway's accounts.

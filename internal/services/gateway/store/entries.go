@@ -53,8 +53,7 @@ func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	if p.Status == payments.Voided && p.Source == (payments.Tx{}) { // No block has an orphan leaving the treasury.
 		return moved, false
 	}
-	isLost := func(gap Gap) bool { return gap.First <= moved.SentIn && moved.SentIn <= gap.Last }
-	return moved, stageOf(p.Status).isOnLedger() && (!b.hasFoundOrders() || slices.ContainsFunc(t.state.Books.Ledgers[b.Route.Source()].Gaps, isLost))
+	return moved, stageOf(p.Status).isOnLedger() && (!b.hasFoundOrders() || t.state.Books.Ledgers[b.Route.Source()].isLost(moved.SentIn))
 }
 
 func (t *session) encodeEntries(b *Batch) []byte {

@@ -66,7 +66,7 @@ func TestFormatsKeepEveryField(t *testing.T) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
 		p.Request.Order.NewSince = time.Time{} // No request has it.
 	})
-	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number = 0 })
+	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.LostIn = 0, nil })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})
 	checkFormat(t, costsFormat, func(*[]Cost) {})
 	checkFormat(t, holdingsFormat, func(*Holdings) {})

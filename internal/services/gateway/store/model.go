@@ -82,6 +82,8 @@ type Batch struct {
 	Notes []byte
 	// IsCarried means that every member is in a final block of the source, so nothing is left to send.
 	IsCarried bool
+	// LostIn is for Seal. It has the blocks in which the gateway's own transactions, which the database has lost, paid some found orders.
+	LostIn []uint64
 }
 
 // Verdict defers or ends a queued payment.

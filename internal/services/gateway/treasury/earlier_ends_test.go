@@ -1,0 +1,77 @@
+package treasury_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAPaymentWhoseCopyARepairVoidedSucceedsAgainAfterALoss(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p := l.StartPayer(t, t.TempDir(), dollar)
+		payOne(p, "first", store.Deposits)
+		block := payOne(p, "copied", store.Deposits).Source.Block
+		p.Kill()
+		l.With(func(w *audittest.World) { // The copy is in a later block, so it has another deadline.
+			txs := w.Ashgrove.At(block).Txs
+			w.Ashgrove.Reorg(int(w.Ashgrove.Tip().Number-block+1), false)
+			w.Ashgrove.Rebuild(txs)
+		})
+		govern(l, repairAndResume)
+		p, copied := recovered(t, l), some("copied", 1, store.Deposits, shop, dollar)
+		p.Accept(copied...)
+		time.Sleep(time.Minute)
+		var found error
+		if got := must.Get(p.Store.Get(t.Context(), store.IDOf(copied[0].Key))); got.Status != payments.Succeeded {
+			found = fmt.Errorf("it is %s %s", got.Status, got.Reason.Code)
+		}
+		knownbug.Expect(t, "steward-5", "voided void_paid", found)
+	})
+}
+
+// strand leaves a batch as the recovery of commit 530cbd75 did: it counts as carried, no block has it, and a cut has shut it out.
+func strand(t *testing.T, nodes *client.Client, db *store.Store, stuck []store.Submission) {
+	ctx := t.Context()
+	must.Get(db.Accept(ctx, stuck))
+	member := store.Member{Seq: 1, Sender: own, Recipient: shop, Amount: dollar, Ref: client.Text("stuck").Ref()}
+	dropped := store.Batch{Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}, IsCarried: true}
+	must.Get(must.Get(db.Lease(ctx, "old", time.Second)).Seal(ctx, []store.Batch{dropped}, nil))
+	must.NoError(t, db.MarkStale(ctx, "a recovery has begun"))
+	var cuts [len(protocol.Sides)]store.Recovery
+	for _, side := range protocol.Sides {
+		cuts[side].Cut = must.Get(nodes.CutChain(ctx, gatewaytest.Treasury, side))
+		must.NoError(t, db.SaveRecovery(ctx, side, store.Recovery{}, cuts[side], nil, nil))
+	}
+	must.NoError(t, db.EndRecovery(ctx, cuts))
+}
+
+func TestAPaymentThatAnEarlierReleasesRecoveryLeftSendingIsMade(t *testing.T) {
+	for name, end := range map[string]payments.Status{"with the logs": payments.Succeeded, "but not without them": payments.Sending} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				nodes, link := l.Connect()
+				defer nodes.Close()
+				folder, stuck := t.TempDir(), some("stuck", 1, store.Deposits, shop, dollar)
+				db := l.OpenStore(t, folder)
+				if strand(t, nodes, db, stuck); end == payments.Sending {
+					link.PruneLogs()
+				}
+				must.NoError(t, recovery.Run(t.Context(), recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, PayQueued: true, Out: t.Output()}))
+				db.Close()
+				p := l.StartPayer(t, folder, dollar)
+				payOne(p, "later", store.Deposits)
+				p.Await(end, "", stuck...)
+			})
+		})
+	}
+}
