@@ -144,6 +144,11 @@ export const GATEWAY = [
   ],
 ]
 
+function loseReasonEarly({ reports, losses }) {
+  const failures = reports.filter(({ status, at }) => status === 'failed' && at < losses[0].at)
+  failures.find((later, i) => failures.slice(0, i).some(({ amount }) => amount === later.amount)).reason = 'reason_lost'
+}
+
 export const AMNESIA = [
   ['a payment that is made again after a recovery', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'succeeded', 'instant'))],
   [
@@ -153,6 +158,16 @@ export const AMNESIA = [
       move(
         r,
         r.orders.find(({ isCancelled }) => isCancelled),
+      ),
+  ],
+  ['a reason that is lost while the database is whole', gateway.endsNeverChange, loseReasonEarly],
+  [
+    'a success that fails after a recovery',
+    gateway.endsNeverChange,
+    (r) =>
+      Object.assign(
+        r.reports.findLast(({ status, amount }) => status === 'succeeded' && amount === r.reports.find((each) => each.status === 'succeeded').amount),
+        { status: 'failed', reason: 'reason_lost' },
       ),
   ],
   ['a new ID after a recovery', gateway.keysGiveOnePayment, ({ reports: [{ terms }], texts }) => (texts[terms] = texts[terms].replace(/pay_\w+/, 'pay_0'))],

@@ -28,6 +28,8 @@ function endOf({ status, reason } = {}) {
   return status === 'failed' ? `failed ${reason}` : status
 }
 const isUnpaid = (report) => report.status === 'failed' || report.status === 'cancelled' || isSetAside(report)
+/** docs/runbooks/gateway-recovery.md: with a database, the gateway may lose why a payment failed, but not that it did. */
+const hasLostReason = (told, earlier, report) => endOf(report) === 'failed reason_lost' && told.era(earlier) < told.era(report)
 
 export function acknowledgedEndOnce(h, broke) {
   const [told, ends] = [reportsIn(h), []]
@@ -46,7 +48,8 @@ export function acknowledgedEndOnce(h, broke) {
     const early = told.of(order).find((each) => isEnd(each) && isUnpaid(each) && each.at < 1000 * order.validBefore)
     if (early) broke('it was given up while a ledger could still pay it', order, early)
     const paid = moves.filter(({ block }) => block.survived).length
-    if (!dueEnds(h, order).includes(endOf(last))) broke(`it ended as ${endOf(last)}`, order)
+    const fits = (due) => due === endOf(last) || (due.startsWith('failed ') && hasLostReason(told, told.acknowledgement(order), last))
+    if (!dueEnds(h, order).some(fits)) broke(`it ended as ${endOf(last)}`, order)
     else if (paid !== (isUnpaid(last) ? 0 : 1)) broke(`it is called ${last.status}, and was paid ${paid} times`, order)
   }
   const dropped = told.orders.filter((order) => told.moves(order).some(({ tx }) => h.dropped.has(tx) && !h.tx.has(tx)))
@@ -109,9 +112,10 @@ export function endsNeverChange(h, broke) {
   for (const order of told.orders) {
     const ends = told.of(order).filter(isEnd)
     count += ends.length
+    const isSame = (end) => summary(end) === summary(ends[0]) || (ends[0].status === 'failed' && hasLostReason(told, ends[0], end))
     const changed = told
       .of(order)
-      .find((report) => (isEnd(report) ? summary(report) !== summary(ends[0]) : ends.some((end) => isAfter(report, end) && told.era(end) === told.era(report))))
+      .find((report) => (isEnd(report) ? !isSame(report) : ends.some((end) => isAfter(report, end) && told.era(end) === told.era(report))))
     if (changed) broke('it changed', { from: summary(ends[0]), to: summary(changed) }, order, changed)
   }
   return `${count} reports of an end`

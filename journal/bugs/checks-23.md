@@ -1,0 +1,13 @@
+Status: fixed
+Test: node lab/outside/check.mjs amnesia
+
+# The outside check refuses `reason_lost` after a recovery
+
+**Found by** `amnesia`, in which 87 payments that had failed came back as `failed` with that reason, as the runbook says. Two checks broke, and nothing else was wrong with those payments.
+
+**Cause.** The judge was older than the reason.
+
+**Fix.** It accepts `reason_lost` only in place of a failure that was due, and only from a later database than the one that acknowledged the payment or first said its end.
+Two new lies test that: the reason while the database is whole, and a success that comes back as such a failure. The judge notices both in the same record.
+
+That run still fails one demand on the story itself: no reorg happened to drop a payment from Brindle.
