@@ -163,7 +163,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 			}
 		}
 		if to.Next = link.Previous; !to.IsKnown { // The first link is the cut, which no database knows.
-			if to.IsKnown, err = l.joins(ctx, link.Previous.Hash); err != nil {
+			if to.IsKnown, err = l.joins(ctx, link.Previous); err != nil {
 				return err
 			}
 		}
@@ -179,11 +179,14 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 
 // joins reports whether the database knows a link. Where the ledger's chain joins the database's, it takes all of the database's
 // later batches for unsettled, whatever the database says of them.
-func (l *ledger) joins(ctx context.Context, link client.LinkHash) (bool, error) {
-	if isKnown, err := l.Store.KnowsLink(ctx, l.side, link); err != nil || !isKnown {
+func (l *ledger) joins(ctx context.Context, link client.ChainEnd) (bool, error) {
+	if isKnown, err := l.Store.KnowsLink(ctx, l.side, link.Hash); err != nil || !isKnown {
 		return false, err
 	}
-	if err := l.Store.Rewind(ctx, l.side, link); err != nil {
+	if err := l.Store.Rewind(ctx, l.side, link.Hash); err != nil {
+		return false, err
+	}
+	if err := l.requeueErased(ctx, link); err != nil {
 		return false, err
 	}
 	return true, l.listUnsettled(ctx)

@@ -13,6 +13,9 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+// lookBack is how many blocks deep a reorg is looked for. That is over four times the most confirmations that a lane can have.
+const lookBack = 400
+
 // likePayments is all that an entry shows of a payment. That of a burn names no sender.
 type likePayments struct {
 	from, to common.Address
@@ -119,7 +122,6 @@ func (s *Store) endOrphans(ctx context.Context, side protocol.Side, first int64,
 	if err != nil || len(dropped) == 0 {
 		return err
 	}
-	const lookBack = 400 // blocks, which is over four times the most confirmations that a lane can have
 	err = s.walkCrossing(ctx, side, first-1, false, func(b Batch) bool {
 		left.passOverEnded(side, b.Members)
 		isFound := b.hasFoundOrders() || b.Route < SponsoredDeposits && b.Link == client.Link{} // Its After does not date it.
@@ -134,6 +136,22 @@ func (s *Store) endOrphans(ctx context.Context, side protocol.Side, first int64,
 
 // walkCrossing visits the batches whose payments cross the bridge from a ledger, from a number on, until visit returns false.
 func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int64, isUp bool, visit func(Batch) bool) error {
+	return s.walk(ctx, number, isUp, func(b Batch) bool { return b.Route.Source() != side || b.Route == Instant || visit(b) })
+}
+
+// WalkLastInstant visits the carried batches of instant payments at the end of Brindle's chain, newest first, until visit returns false.
+func (s *Store) WalkLastInstant(ctx context.Context, visit func(Batch) bool) error {
+	var newest uint64
+	return s.walk(ctx, math.MaxInt64, false, func(b Batch) bool {
+		if b.Route.Source() != protocol.Brindle || b.Link == (client.Link{}) || !b.IsCarried {
+			return true
+		}
+		newest = max(newest, b.After)
+		return b.After+lookBack >= newest && (b.Route != Instant || visit(b))
+	})
+}
+
+func (s *Store) walk(ctx context.Context, number int64, isUp bool, visit func(Batch) bool) error {
 	query, step := "SELECT number FROM gateway_batches WHERE number >= $1 ORDER BY number LIMIT 1", int64(1)
 	if !isUp {
 		query, step = "SELECT number FROM gateway_batches WHERE number <= $1 ORDER BY number DESC LIMIT 1", -1
@@ -146,7 +164,7 @@ func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int
 			}
 			return t.batch(next[0])
 		})
-		if err != nil || b.Number == 0 || b.Route.Source() == side && b.Route != Instant && !visit(b) {
+		if err != nil || b.Number == 0 || !visit(b) {
 			return err
 		}
 		number = b.Number + step

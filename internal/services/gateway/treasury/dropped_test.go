@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -142,6 +143,42 @@ func TestAnInstantPaymentThatWasDroppedAfterItSucceededIsMadeAgain(t *testing.T)
 				p = l.StartPayer(t, folder, 10*dollar)
 				payOne(p, "later", store.Instant)
 				again := p.Await(payments.Succeeded, "", some("dropped", 1, store.Instant, shop, dollar)...)
+				if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar || again.Source == dropped.Source {
+					t.Errorf("the recipient has %s, and the payment is %+v", has, again.Progress)
+				}
+			})
+		})
+	}
+}
+
+func TestABackupFromBeforeAnInstantPaymentWasErasedHasItMadeOnce(t *testing.T) {
+	for name, isMadeAgain := range map[string]bool{"lost in the pause": false, "lost once it is made again": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				live, backup := t.TempDir(), t.TempDir()
+				p := l.StartPayer(t, live, 10*dollar)
+				payOne(p, "first", store.Instant)
+				dropped := payOne(p, "dropped", store.Instant)
+				payOne(p, "released", store.Burns)
+				time.Sleep(10 * time.Second)
+				p.Kill()
+				must.NoError(t, os.CopyFS(backup, os.DirFS(live)))
+				dropFrom(l, protocol.Brindle, dropped.Source.Block)
+				govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+				p = l.StartPayer(t, live, 10*dollar)
+				time.Sleep(time.Minute)
+				if govern(l, func(w *audittest.World) { w.Repair() }); isMadeAgain {
+					govern(l, (*audittest.World).Resume)
+					payOne(p, "dropped", store.Instant)
+				}
+				p.Kill()
+				must.NoError(t, recoverWith(t, l, backup, recovery.Config{PayQueued: true}))
+				if !isMadeAgain {
+					govern(l, (*audittest.World).Resume)
+				}
+				p = l.StartPayer(t, backup, 10*dollar)
+				payOne(p, "later", store.Instant)
+				again := payOne(p, "dropped", store.Instant)
 				if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar || again.Source == dropped.Source {
 					t.Errorf("the recipient has %s, and the payment is %+v", has, again.Progress)
 				}
