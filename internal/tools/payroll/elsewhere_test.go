@@ -3,6 +3,7 @@ package payroll
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -49,11 +50,17 @@ func (o *office) strand(rows string) (release func(), theirs *payments.Client) {
 	return release, theirs
 }
 
-// reasonIn returns the status and the reason of a reference's one payment, a while from now.
-func (o *office) reasonIn(gateway *payments.Client, reference string) (payments.Status, string) {
-	time.Sleep(3 * gatewaytest.AshgroveBlockTime)
-	payment := must.Get(gateway.List(o.ctx, payments.Filter{Reference: reference})).Payments[0]
-	return payment.Status, payment.Reason.Code
+// awaitReason waits until a reference's one payment has a status and a reason.
+func (o *office) awaitReason(gateway *payments.Client, reference string, status payments.Status, reason string) {
+	o.t.Helper()
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		got := must.Get(gateway.List(o.ctx, payments.Filter{Reference: reference})).Payments[0]
+		if got.Status == status && got.Reason.Code == reason {
+			return
+		} else if time.Since(began) > time.Minute {
+			o.t.Fatalf("the gateway's payment is %s: %s", got.Status, got.Reason.Code)
+		}
+	}
 }
 
 func TestARowThatWaitsInAnotherMachinesGatewayIsPaidOnce(t *testing.T) {
@@ -62,9 +69,7 @@ func TestARowThatWaitsInAnotherMachinesGatewayIsPaidOnce(t *testing.T) {
 		o.pay("ANA,5,a\nBEN,1,b\n")
 		time.Sleep(3 * time.Minute) // The search must reach back.
 		release()
-		if status, reason := o.reasonIn(theirs, "a"); status != payments.Failed || reason != payments.PaidElsewhere {
-			o.t.Errorf("the gateway's copy is %s: %s", status, reason)
-		}
+		o.awaitReason(theirs, "a", payments.Failed, payments.PaidElsewhere)
 		o.expectSent(4) // The second row has another amount, and so is another payment.
 	})
 }
@@ -75,9 +80,7 @@ func TestARowThatWaitedIsNotSentUntilItsGatewayCanSearch(t *testing.T) {
 		o.pay("ANA,5,a\n")
 		o.treasury.Link.PruneLogs()
 		release()
-		if status, reason := o.reasonIn(theirs, "a"); status != payments.Queued || reason != "ledger_unreachable" {
-			o.t.Errorf("the gateway's copy is %s: %s", status, reason)
-		}
+		o.awaitReason(theirs, "a", payments.Queued, "ledger_unreachable")
 		o.expectSent(1)
 	})
 }
@@ -261,5 +264,51 @@ func TestAnotherPayerTakesTheMonthsAfterAGatewaysLast(t *testing.T) {
 		o.pay("ANA,6,February\n")
 		o.pay("ANA,7,March\n")
 		o.expectSent(3)
+	})
+}
+
+func TestARowWhoseRequestReachesItsGatewayLateIsPaidOnce(t *testing.T) {
+	inOffice(t, func(o *office) {
+		byKey := o.Options
+		o.useGateway(1_000)
+		request := requestOf(protocol.Deposits, must.Get(o.plan("ANA,5,a\n")).Rows[0])
+		frozen := thawing{o.wire, func() {
+			o.elsewhere(byKey, func() { o.pay("ANA,5,a\n") })
+			time.Sleep(4 * time.Minute)
+		}}
+		caller := must.Get(payments.Open(payments.Config{
+			URLs: []string{"http://gateway.test"}, APIKey: "secret", AttemptTimeout: time.Hour, HTTP: &http.Client{Transport: frozen},
+		}))
+		must.Get(caller.Create(o.ctx, request.PayrollKey()+"0", request))
+		o.awaitReason(o.caller(), "a", payments.Failed, payments.PaidElsewhere)
+		o.expectSent(1)
+	})
+}
+
+// thawing is a gateway that reads a request only after something else has happened.
+type thawing struct {
+	wire
+	meanwhile func()
+}
+
+func (g thawing) RoundTrip(request *http.Request) (*http.Response, error) {
+	g.meanwhile()
+	return g.wire.RoundTrip(request)
+}
+
+func TestASlowSearchForARowHoldsUpNoOtherPaymentAndEnds(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.pay("BEN,1,earlier\n")
+		release := o.hold()
+		o.interrupt("ANA,5,a\n")
+		time.Sleep(time.Minute)
+		o.treasury.DelayLogs(time.Minute)
+		release()
+		time.Sleep(2 * gatewaytest.AshgroveBlockTime)
+		o.request("other", ben, 7, "other")
+		o.expectSent(2)
+		o.awaitReason(o.caller(), "a", payments.Queued, "ledger_busy")
+		o.awaitSent(3)
 	})
 }

@@ -38,6 +38,7 @@ type office struct {
 	ctx      context.Context
 	link     *gatewaytest.Link
 	gateway  *intake.Server
+	wire     wire
 	treasury *gatewaytest.Payer
 	daily    *protocol.Amount // the limit of the next gateway's API key
 	header   string
@@ -77,7 +78,8 @@ func (o *office) useGateway(queue int) {
 		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
 		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
 	})
-	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: wire{o.gateway, o.gateway.Handler()}}}))
+	o.wire = wire{o.gateway, o.gateway.Handler()}
+	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: o.wire}}))
 	var err error
 	o.Route, o.Payer.Address, err = Gateway(o.ctx, caller, o.Deployment)
 	must.NoError(o.t, err)

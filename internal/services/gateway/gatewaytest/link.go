@@ -24,7 +24,7 @@ import (
 type Link struct {
 	ledgers              *Ledgers
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
-	roundTrip            atomic.Int64
+	roundTrip, logDelay  atomic.Int64
 	slowBlock, firstLogs atomic.Uint64
 	refuses              atomic.Bool
 	silent, lagging      atomic.Pointer[ledger]
@@ -52,6 +52,9 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
+
+// DelayLogs makes every request for Ashgrove's logs take that much longer.
+func (k *Link) DelayLogs(delay time.Duration) { k.logDelay.Store(int64(delay)) }
 
 // PruneLogs has the nodes refuse every request for the logs of a block that exists now.
 func (k *Link) PruneLogs() {
@@ -224,6 +227,9 @@ func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log
 	if slow := n.link.slowBlock.Load(); slow != 0 && n.ledger == &n.link.ledgers.ledgers[protocol.Brindle] &&
 		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
 		<-ctx.Done()
+	}
+	if n.ledger == &n.link.ledgers.ledgers[protocol.Ashgrove] {
+		service.Sleep(ctx, time.Duration(n.link.logDelay.Load()))
 	}
 	return serve(ctx, n, func() ([]types.Log, error) {
 		if query.FromBlock != nil && query.FromBlock.Uint64() < n.link.keptFrom[n.ledger] {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
@@ -221,10 +222,17 @@ func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) erro
 	return err
 }
 
+// lateAfter is how long a request may take to be stored before it CameLate.
+const lateAfter = 5 * time.Second
+
 func (t *session) enqueue(c *candidate) row {
 	created := max(t.now, t.state.Newest.Created+1) // Times thus rise with Seqs.
 	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
 	t.state.Newest = mark{c.Seq, created}
+	if c.Request.LedgerReference != "" && c.Sent != 0 && c.Created.Sub(time.UnixMilli(c.Sent)) > lateAfter {
+		c.CameLate = true
+		c.body = encodeRow(paymentFormat, &c.Payment)
+	}
 	if !c.IsRefill {
 		t.noteUnwitnessed()
 	}

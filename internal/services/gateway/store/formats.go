@@ -15,7 +15,7 @@ import (
 // paymentFormat leaves out Seq and Created, which are columns, and the ID, which follows from the Key.
 func paymentFormat(c *coder, p *Payment) {
 	text(c, &p.Key)
-	flaggedRoute(c, &p.Route, &p.HasOwnID)
+	flaggedRoute(c, &p.Route, &p.HasOwnID, &p.CameLate)
 	text(c, &p.Caller)
 	c.flag(&p.IsRefill)
 	requestFormat(c, &p.Request)

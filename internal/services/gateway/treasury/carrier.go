@@ -45,6 +45,7 @@ type carrier struct {
 	*Treasury
 	side      protocol.Side
 	chain     *client.Chain
+	others    *payerSearch
 	isStalled atomic.Bool
 	hasLinked bool // whether the ledger has shown any link of the treasury
 	// repairedAt is the block of the last repair whose orphans have been ended.
@@ -92,7 +93,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	}
 	var payable []client.LinkedOrder
 	var members []store.Member
-	elsewhere := c.paidElsewhere(ctx, queued, checked.Verdicts)
+	elsewhere := c.others.verdicts(queued, checked.Verdicts)
 	for i, verdict := range checked.Verdicts {
 		if other, isStopped := elsewhere[i]; isStopped {
 			plan.Verdicts = append(plan.Verdicts, other)

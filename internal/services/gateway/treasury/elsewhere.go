@@ -3,71 +3,164 @@ package treasury
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
 const (
-	// A payroll looks for other payers just before it offers a row. Its look stands for this long.
-	payrollLookLasts = 10 * time.Second
-	// payrollLookLag is how much older than its row that look may be.
-	payrollLookLag = time.Minute
-	// searchTimeout leaves most of a step to the other payments.
-	searchTimeout = 10 * time.Second
+	// A payroll looks for other payers just before it offers a row. Its look stands for this long, which outlasts the wait for a batch.
+	payrollLookLasts = 15 * time.Second
+	// lookLag is how far a search goes back before the look that it follows, whose nodes may have lagged.
+	lookLag = time.Minute
+	// findingLasts gives a row the time to come up again after its search.
+	findingLasts = 30 * time.Second
+	// searchRecheck is how soon a row is judged again during its search.
+	searchRecheck = 2 * time.Second
+	searchTimeout = 10 * time.Minute
 )
 
-var forSearch = payments.Reason{
-	Code:    string(client.Unreadable),
-	Message: "It is a payroll's row, and the nodes do not show whether another account has paid it while it waited. The gateway's log says why.",
-}
+var (
+	forSearch = payments.Reason{
+		Code:    store.LedgerBusy,
+		Message: "It is a payroll's row, and the gateway is searching the ledgers in case another account has paid it while it waited.",
+	}
+	forFailedSearch = payments.Reason{
+		Code:    string(client.Unreadable),
+		Message: "It is a payroll's row, and the nodes do not show whether another account has paid it while it waited. The gateway's log says why.",
+	}
+)
 
-// paidElsewhere returns, by their places, the verdicts on those payable rows of payrolls that another account may have paid while they waited.
+// payerSearch finds out whether other accounts have paid the rows of payrolls that have waited. It works beside the plans, which never wait for it.
 //
 // SECURITY: references are per payer, and no ledger shows this queue. So whoever runs the file on another machine takes its rows for unpaid.
-func (c *carrier) paidElsewhere(ctx context.Context, queued []store.Payment, checked []client.Verdict) map[int]store.Verdict {
-	places, since := map[common.Hash]int{}, time.Now()
+type payerSearch struct {
+	config Config
+	side   protocol.Side
+	wake   service.Wake
+
+	mu       sync.Mutex
+	wanted   map[int64]store.Payment // by Seq, until their search has ended
+	findings map[int64]finding
+}
+
+// sought is what another account's transfer must share with a row.
+type sought struct {
+	ref    common.Hash
+	to     common.Address
+	amount protocol.Amount
+}
+
+// finding has no reason if the row may be sent.
+type finding struct {
+	reason payments.Reason
+	at     time.Time
+}
+
+func (f finding) isStale() bool { return time.Since(f.at) > findingLasts }
+
+func newPayerSearch(config Config, side protocol.Side) *payerSearch {
+	return &payerSearch{config: config, side: side, wake: service.NewWake(), wanted: map[int64]store.Payment{}, findings: map[int64]finding{}}
+}
+
+func needsSearch(p *store.Payment) bool {
+	return p.Request.LedgerReference != "" && (p.CameLate || time.Since(p.Created) >= payrollLookLasts) && strings.HasPrefix(p.Key, p.Request.PayrollKey())
+}
+
+// verdicts returns, by their places, those on the payable rows that must not be sent now. It has those searched for that need it.
+func (s *payerSearch) verdicts(queued []store.Payment, checked []client.Verdict) map[int]store.Verdict {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	verdicts := map[int]store.Verdict{}
 	for i := range queued {
 		p := &queued[i]
-		if checked[i].Err != nil || p.Request.LedgerReference == "" || time.Since(p.Created) < payrollLookLasts || !strings.HasPrefix(p.Key, p.Request.PayrollKey()) {
+		if checked[i].Err != nil || !needsSearch(p) {
 			continue
 		}
-		if places[client.Text(p.Request.LedgerReference).Ref()] = i; p.Created.Before(since) {
-			since = p.Created
-		}
-	}
-	if len(places) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
-	verdicts := map[int]store.Verdict{}
-	for _, direction := range protocol.Directions {
-		found, err := c.config.Client.SentSince(ctx, direction, since.Add(-payrollLookLag), func(ref common.Hash, paid client.Payment) bool {
-			i, isRow := places[ref]
-			return isRow && paid.To == queued[i].Request.Recipient && paid.Amount == queued[i].Request.Amount
-		})
-		if err != nil {
-			c.config.Log.Warn("cannot search for other payers of a payroll's rows; they wait", "rows", len(places), "error", err)
-			for _, i := range places {
-				verdicts[i] = store.Verdict{Seq: queued[i].Seq, Reason: forSearch, Until: deferral(&queued[i])}
-			}
-			return verdicts
-		}
-		for _, sent := range found {
-			i := places[sent.Ref]
-			message := fmt.Sprintf("%s has made the same payment in transaction %s. Run the payroll again with --earlier-payer %[1]s", sent.From, sent.Tx)
-			verdicts[i] = store.Verdict{Seq: queued[i].Seq, Reason: payments.Reason{Code: payments.PaidElsewhere, Message: message}}
-			if sent.From == c.config.Key.Address() && direction == c.side.Outbound() { // The next check finds it by its reference.
-				verdicts[i] = store.Verdict{Seq: queued[i].Seq, Reason: forChain, Until: deferral(&queued[i])}
-			}
+		switch found := s.findings[p.Seq]; {
+		case found.isStale():
+			s.wanted[p.Seq], verdicts[i] = *p, store.Verdict{Seq: p.Seq, Reason: forSearch, Until: time.Now().Add(searchRecheck)}
+			s.wake.Poke()
+		case found.reason.Code == payments.PaidElsewhere:
+			verdicts[i] = store.Verdict{Seq: p.Seq, Reason: found.reason}
+		case found.reason.Code != "":
+			verdicts[i] = store.Verdict{Seq: p.Seq, Reason: found.reason, Until: deferral(p)}
 		}
 	}
 	return verdicts
+}
+
+// run searches until ctx ends.
+func (s *payerSearch) run(ctx context.Context) {
+	service.Loop(ctx, s.config.Log.With("task", "search for other payers", "ledger", s.side.Title()), s.wake, findingLasts, s.step)
+}
+
+func (s *payerSearch) step(ctx context.Context) error {
+	s.mu.Lock()
+	maps.DeleteFunc(s.findings, func(_ int64, f finding) bool { return f.isStale() })
+	rows := maps.Clone(s.wanted)
+	s.mu.Unlock()
+	if len(rows) == 0 {
+		return nil
+	}
+	began := time.Now()
+	since, seqs := began, make(map[sought][]int64, len(rows))
+	for _, p := range rows {
+		row := sought{client.Text(p.Request.LedgerReference).Ref(), p.Request.Recipient, p.Request.Amount}
+		if seqs[row] = append(seqs[row], p.Seq); p.CameLate { // Nothing says when its payroll looked.
+			since = time.Unix(0, 0)
+		} else if p.Created.Before(since) {
+			since = p.Created
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	reasons := map[int64]payments.Reason{}
+	err := s.search(ctx, seqs, since, reasons)
+	if err == nil && time.Since(began) > payrollLookLasts {
+		err = s.search(ctx, seqs, began, reasons)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for seq := range rows {
+		if err != nil && reasons[seq].Code == "" {
+			reasons[seq] = forFailedSearch
+		}
+		s.findings[seq] = finding{reasons[seq], time.Now()}
+		delete(s.wanted, seq)
+	}
+	return err
+}
+
+// search adds a reason for each row that a transfer has made since a time.
+func (s *payerSearch) search(ctx context.Context, seqs map[sought][]int64, since time.Time, reasons map[int64]payments.Reason) error {
+	for _, direction := range protocol.Directions {
+		found, err := s.config.Client.SentSince(ctx, direction, since.Add(-lookLag), func(ref common.Hash, paid client.Payment) bool {
+			return len(seqs[sought{ref, paid.To, paid.Amount}]) > 0
+		})
+		if err != nil {
+			return err
+		}
+		for _, sent := range found {
+			message := fmt.Sprintf("%s has made the same payment in transaction %s. Run the payroll again with --earlier-payer %[1]s", sent.From, sent.Tx)
+			reason := payments.Reason{Code: payments.PaidElsewhere, Message: message}
+			if sent.From == s.config.Key.Address() && direction == s.side.Outbound() { // The next check finds it by its reference.
+				reason = forChain
+			}
+			for _, seq := range seqs[sought{sent.Ref, sent.To, sent.Amount}] {
+				reasons[seq] = reason
+			}
+		}
+	}
+	return nil
 }
