@@ -43,8 +43,8 @@ type CheckOptions struct {
 	Instant bool
 	// Reserve is how much of the sender's balance the orders must leave.
 	Reserve protocol.Amount
-
-	seat *seat // nil for orders that have had their room
+	// IsPlan means that the admitted orders are to be added, so they hold their part of a SharedRoom until EndPlan. One plan runs at a time.
+	IsPlan bool
 }
 
 // Checked is the result of Check.
@@ -66,8 +66,7 @@ func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
 // every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
 // ErrRefused if the bridge is paused or not open, or the issuer of the ledger's token has stopped the bridge or the sender.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
-	options.seat = ch.seat
-	options.seat.begin()
+	ch.seatFor(options).begin()
 	at, pending, err := ch.look(ctx)
 	if err != nil {
 		return checked, err
@@ -120,7 +119,7 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 	if err := found.views.behind(); err != nil {
 		return nil, err
 	}
-	j := judgement{conditions: found, seat: options.seat, from: from, isInstant: options.Instant, left: found.funds[from].balance}
+	j := judgement{conditions: found, seat: ch.seatFor(options), from: from, isInstant: options.Instant, left: found.funds[from].balance}
 	j.left -= min(j.left, options.Reserve)
 	for _, b := range ahead {
 		for i := 0; i < len(b.Orders) && at.side == protocol.Ashgrove; i++ {

@@ -25,7 +25,7 @@ type seat struct {
 	unseen     []protocol.Amount // what the other has ahead, and its check has yet to count
 }
 
-// Share must be called before the first Check. After each Check, add the batches that come of it, and then call EndPlan.
+// Share must be called before the first Check. After each Check with IsPlan, add the batches that come of it, and then call EndPlan.
 func (ch *Chain) Share(room *SharedRoom) { ch.seat = room.join(&room.chain, &room.sponsor, ch.pending) }
 
 // Share is like a Chain's, with Judge and Carry. It is for a Sponsor of deposits.
@@ -36,6 +36,13 @@ func (ch *Chain) EndPlan() { ch.seat.end() }
 
 // EndPlan frees the room of the deposits that Judge last returned and that are not being carried.
 func (s *Sponsor) EndPlan() { s.seat.end() }
+
+func (ch *Chain) seatFor(options CheckOptions) *seat {
+	if !options.IsPlan {
+		return nil
+	}
+	return ch.seat
+}
 
 func (r *SharedRoom) join(own, other *seat, pending func() []protocol.Amount) *seat {
 	r.mu.Lock()

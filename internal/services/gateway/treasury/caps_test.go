@@ -91,7 +91,9 @@ func TestAPlanHoldsItsRoomUntilItIsDropped(t *testing.T) {
 		chain.Share(room)
 		sponsor.Share(room)
 		ownFits := func() bool {
-			return must.Get(chain.Check(t.Context(), []client.Order{client.Deposit(shop, 240_000*dollar, "")}, client.CheckOptions{})).Verdicts[0].Err == nil
+			checked := must.Get(chain.Check(t.Context(), []client.Order{client.Deposit(shop, 240_000*dollar, "")}, client.CheckOptions{IsPlan: true}))
+			must.Get(chain.Check(t.Context(), nil, client.CheckOptions{})) // as a refill of the float does at any time
+			return checked.Verdicts[0].Err == nil
 		}
 		signedFits := func() bool {
 			batches, _, err := sponsor.Judge(t.Context(), []*client.Offer{sponsor.Offer(1, signed, true)}, p.Store.Promised)

@@ -76,7 +76,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	for i, p := range queued {
 		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
 	}
-	options := client.CheckOptions{Instant: route == store.Instant}
+	options := client.CheckOptions{Instant: route == store.Instant, IsPlan: true}
 	if route == store.Burns {
 		options.Reserve = c.config.Float
 	}
