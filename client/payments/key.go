@@ -24,7 +24,8 @@ func isHeaderText(text string) bool {
 	return text != "" && text == strings.TrimSpace(text) && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
 }
 
-// PaidElsewhere is the reason of a payroll's row that has failed because another account made the same payment while it waited.
+// PaidElsewhere is the reason of a payroll's row that has failed because another account sent the same payment while it waited.
+// That payment may not be final.
 const PaidElsewhere = "paid_elsewhere"
 
 // PayrollKey begins the idempotency keys under which `trestle pay` asks for a row. A gateway knows a row by it.

@@ -47,14 +47,16 @@ func isRow(line string, isFirst bool) bool {
 		}
 		isHeader := names("reference") && (isFirst || names("recipient")) // A payroll may have titles above it.
 		hasClearedColumn := cells[0] == "" || cells[len(cells)-1] == ""
-		isPair := len(cells) == 2 && separator != '|' && isFigure(cells[0]) != isFigure(cells[1]) // a reference beside its recipient or amount
-		if isHeader || hasClearedColumn || isPair || len(cells) > 2 && has(common.IsHexAddress) {
+		figures := len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isFigure(cell) }))
+		isMixed := separator != '|' && figures > 0 && figures < len(cells) // a reference beside its recipient or amount
+		if isHeader || hasClearedColumn || isMixed || len(cells) > 2 && has(common.IsHexAddress) {
 			return true
 		}
 	}
 	return false
 }
 
-var plainAmount = regexp.MustCompile(`^\d+([.,]\d+)?$`)
+// likeAmount takes a dollar sign, and any way to group digits.
+var likeAmount = regexp.MustCompile(`^(\$\p{Zs}?)?\d[\d.,'’\p{Zs}]*\$?$`)
 
-func isFigure(cell string) bool { return common.IsHexAddress(cell) || plainAmount.MatchString(cell) }
+func isFigure(cell string) bool { return common.IsHexAddress(cell) || likeAmount.MatchString(cell) }

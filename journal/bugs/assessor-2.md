@@ -7,7 +7,7 @@ Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
 
 **Cause.** The search for other payers ran inside a plan, and had 10 s.
 
-**Fix.** It runs beside the plans, for up to ten minutes, while the row is `queued` with `ledger_busy`. One that took over 15 s is followed by another for that time. Its finding stands for 30 s.
+**Fix.** It runs beside the plans, for as long as it takes, while the row is `queued` with `ledger_busy`. One that took over 15 s is followed by another for that time. Its finding stands for 30 s.
 
 **Test.** It fails without the fix, and the original case now passes.
 

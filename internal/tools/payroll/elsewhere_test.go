@@ -312,3 +312,24 @@ func TestASlowSearchForARowHoldsUpNoOtherPaymentAndEnds(t *testing.T) {
 		o.awaitSent(3)
 	})
 }
+
+func TestAGatewayNeitherSendsNorCallsPaidARowThatAnotherAccountHasInARecentBlock(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		o.approve()
+		release, theirs := o.strand(row)
+		time.Sleep(15 * time.Second) // A younger row rests on its own run's look.
+		reorg := o.fork()
+		o.sendUntil(row, func(row *Row) bool { return row.Result == Sent })
+		o.Halt(protocol.Ashgrove, true)
+		release()
+		o.awaitReason(theirs, "a", payments.Failed, payments.PaidElsewhere)
+		if said := must.Get(theirs.List(o.ctx, payments.Filter{Reference: "a"})).Payments[0].Reason.Message; !strings.Contains(said, "may not be final") {
+			o.t.Errorf("the gateway says: %s", said)
+		}
+		reorg()
+		o.Halt(protocol.Ashgrove, false)
+		o.pay(row) // The other account's run sends its own again.
+		o.expectSent(1)
+	})
+}

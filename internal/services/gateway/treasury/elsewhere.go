@@ -26,7 +26,6 @@ const (
 	findingLasts = 30 * time.Second
 	// searchRecheck is how soon a row is judged again during its search.
 	searchRecheck = 2 * time.Second
-	searchTimeout = 10 * time.Minute
 )
 
 var (
@@ -122,8 +121,6 @@ func (s *payerSearch) step(ctx context.Context) error {
 			since = p.Created
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
 	reasons := map[int64]payments.Reason{}
 	err := s.search(ctx, seqs, since, reasons)
 	if err == nil && time.Since(began) > payrollLookLasts {
@@ -152,7 +149,9 @@ func (s *payerSearch) search(ctx context.Context, seqs map[sought][]int64, since
 			return err
 		}
 		for _, sent := range found {
-			message := fmt.Sprintf("%s has made the same payment in transaction %s. Run the payroll again with --earlier-payer %[1]s", sent.From, sent.Tx)
+			// SECURITY: it need not be final. A transaction that a reorg drops can run again, so the row must not be sent then either.
+			message := fmt.Sprintf("%s has sent the same payment in transaction %s, which may not be final. "+
+				"To learn whether the row is paid, run the payroll again with --earlier-payer %[1]s", sent.From, sent.Tx)
 			reason := payments.Reason{Code: payments.PaidElsewhere, Message: message}
 			if sent.From == s.config.Key.Address() && direction == s.side.Outbound() { // The next check finds it by its reference.
 				reason = forChain

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
+
+# A row that had waited was never sent through a provider that serves ten blocks of logs at a time
+
+**Found by** an independent test of the gateway's part of [wallet-1b](wallet-1b.md), which caused it.
+
+**Cause.** That of [assessor-2](assessor-2.md). Each try had 10 s, and began from nothing.
+
+**Fix.** The same. The search has no limit of time, only those of each request and of its length.
+
+**Test.** It is that bug's.
+
+**Cost.** Other rows that need a search wait for the one that is running.
