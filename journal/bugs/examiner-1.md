@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
 
 **Fix.** The same. The search has no limit of time, only those of each request and of its length.
 
-**Test.** It is that bug's.
+**Test.** It is that bug's. The original case gives up 47 s after the row is allowed, while the search still runs. With more patience, the row had succeeded within 70 s.
 
 **Cost.** Other rows that need a search wait for the one that is running.
