@@ -15,6 +15,11 @@ All but `move` had [the mended checks](changed-checks-since-530cbd75.md#the-chec
 | `theft` | d3a5c3b0 | 11,983 | 31 of 32 | 33 of 33 | 3.3, 0.1 | 98 | The judge, on one 503 ([check-21](bugs/check-21.md)). The record now passes |
 | `exodus` | 089b78bc | 3,819 | 39 of 39 | 7 of 7 | 3.6, 0.0 | 48 | Nothing |
 | `payroll` | 61d49e10 | 12,219 | 38 of 39 | 7 of 7 | 3.9, 0.0 | 75 | One true `status` took 3.5 s |
+| `amnesia` | 658d980a | 6,812 | 49 of 51 | 4 of 4 | 1.8, 0.0 | 38 | The judge, on `reason_lost` ([checks-23](bugs/checks-23.md)). The record now fails only because no reorg dropped a payment from Brindle |
+| `relapse` | 05419947 | 9,191 | 29 of 29 | 6 of 6 | 2.1, 0.1 | 33 | Nothing |
+| `regrowth` | 05419947 | 11,537 | 36 of 36 | 7 of 7 | 1.7, 0.0 | 33 | Nothing |
+| `repeats` | 05419947 | 5,293 | 38 of 38 | 3 of 3 | 2.0, 0.1 | 86 | Nothing |
+| `slips` | 05419947 | 6,442 | 28 of 29 | 5 of 5 | 2.1, 0.0 | 86 | Three of 29,049 questions got a 503, "its nodes do not answer, or node_rate is spent", that no fault explains. The cause was not traced, and the record was not kept |
 
 In `theft`, none of 1,277 orders from before the repair passed after it. Of those, 567 deposits and 563 burns were unpaid, and each was paid once when it was signed again.
 In `exodus`, 43 and 28 exits waited across the two repairs, and all stayed unpaid as `order_refused`. The 376 others got their shares.
@@ -22,8 +27,7 @@ In `exodus`, 43 and 28 exits waited across the two repairs, and all stayed unpai
 The late `status` in `payroll` met a reorg of Ashgrove, while all five cores were busy and a Go build shared them at low priority. Every kind of reader was slow then, and nodes took up to 0.9 s to give their heads.
 That points to a lack of CPU, as in [check-6](bugs/check-6.md), but does not prove it. The story was not played again.
 
-**`relapse` has not been played since bf525d5d.** Two reported gaps of the judge are not mended, since no record of either was at hand. In `amnesia` it refuses a failure whose reason
-becomes `reason_lost` after a recovery, which [the runbook](../docs/runbooks/gateway-recovery.md) allows. It may also refuse the reason `stale` after a gap with nearly spent caps.
+`relapse` passes `--new-since`, and does not check the refusal without it. By reading, the judge may refuse the reason `stale` after a gap with nearly spent caps.
 
 **At 40646c91,** stories were played on 12 cores: `peak` alone, and the others two to four at a time, which is more than the schedule allows. The load average of the whole machine, which ran other work on its other cores, reached 518.
 No money went astray, and no answer was false. The [narrowed judge](bugs/checks-19.md) gives each record the same verdict.

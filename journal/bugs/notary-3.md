@@ -7,3 +7,5 @@ Test: none
 
 **Why it stays.** The refusal is true, names the payment and ends within 24 hours. It needs an order that outlives the timelock, so a timelock under 24 hours.
 A batch follows its orders by their references, so if both were in batches, both would show the one transfer. And the old one may yet end as `voided`, if it was delivered before the reorg.
+
+A second reading agrees that it is a limit, and notes that the advice to sign again should say when. The row in docs/limits.md does.

@@ -10,3 +10,5 @@ The client does not read what such a transaction does. One that pays no row may 
 It lasts while the nodes keep the transaction, which the lab's do for ever.
 
 **Way out.** Rows that the earlier payer never had are paid from a file of another name, as the same run showed. The message and the manual now say so.
+
+A second reading agrees that it is a limit.

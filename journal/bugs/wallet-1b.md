@@ -31,3 +31,5 @@ The contracts could let a payroll claim a row's reference, recipient and amount 
 A gateway's search takes up to 14 headers of each ledger, and their transfers' logs for that time. It runs beside the plans ([assessor-2](assessor-2.md)). Without a row that has waited, there are no more requests.
 
 **Until then.** Give a payroll a column `payer`, or keep its latest results with it.
+
+A second reading finds that the proof holds for what a payer can do. It does not cover the bounds of the gateway's search, beyond which a row is sent without a word that nobody looked.

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -46,6 +48,25 @@ func TestReleasesToIndividualsFillSmallBlocks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABacklogFillsHalfOfAVerySmallBlock(t *testing.T) {
+	t.Parallel()
+	const blockGas, backlog = 6_000_000, 2_000
+	var fullest uint64
+	released := drainBacklog(t, blockGas, 0, 3, func(s *stage) {
+		s.serveAmong(backlog, 0)
+		s.send(backlog, 10)
+		s.beforeBlock = func() { fullest = max(fullest, s.head().Gas) }
+	})
+	if released == 0 || released == backlog {
+		t.Fatalf("%d of %d were released, so no backlog was being worked off", released, backlog)
+	}
+	var found error
+	if fullest < blockGas/2 {
+		found = fmt.Errorf("the fullest block used %d of %d gas, and %d releases still wait", fullest, blockGas, backlog-released)
+	}
+	knownbug.Expect(t, "tail-1b", "releases still wait", found)
 }
 
 // A page of lane checkpoints covers 16,384 entries. Until the next, the only stop is the height checkpoint at the backlog's end.

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -43,4 +45,21 @@ func TestLatenciesAreNotMisledByACatchUp(t *testing.T) {
 			t.Errorf("%s: the waits are %v, and not %d", name, minutes, c.want)
 		}
 	}
+}
+
+// The source made its blocks from the sixth on in second 80, so the delivery in second 81 took one second.
+func TestAReplicaThatWasDownDuringACatchUpGivesNoWrongLatency(t *testing.T) {
+	returned := func(stamp uint64) uint64 {
+		if stamp > 5 {
+			return max(stamp, 90)
+		}
+		return stamp
+	}
+	var found error
+	for _, minute := range Latencies(steady(1_000, returned), steady(81, returned), protocol.Confirmations{Current: [protocol.Lanes]uint64{1, 1, 1}}) {
+		if wait := minute.Percentile(100); wait != 1 {
+			found = fmt.Errorf("a delivery of 1 s shows as %d s", wait)
+		}
+	}
+	knownbug.Expect(t, "abacus-3b", "shows as 71 s", found)
 }
