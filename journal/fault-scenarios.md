@@ -33,7 +33,7 @@ Other tests strayed onto the two cores for some minutes, and onto two of the twe
 **The two failures** were started four minutes apart on the same eight cores, by a mistake in the queue. One such run uses about seven. The cores were then fully busy, the load average was 180, and Brindle fell over 40 blocks behind its schedule in both. No money went astray.
 
 **At 39c920cb,** with the contracts' `repairMark` and `noteBacklog`, one at a time on ten cores of their own, these passed in one run each:
-`rolling-restart`, `theft-two-keys`, `rotation`, `gateway-sqlite`, `repeated-reorgs`, `full-reorg` and `theft-unwatched`.
+`rolling-restart`, `theft-two-keys`, `rotation`, `gateway-sqlite`, `repeated-reorgs`, `full-reorg`, `theft-unwatched` and `peak`.
 
-**Not yet played:** `peak`, `hosted-nodes`, `slow-rival`, `default-limits`, `instant`, `app-peak`,
+**Not yet played:** `hosted-nodes`, `slow-rival`, `default-limits`, `instant`, `app-peak`,
 `real-peak`, `real-peak-short`, `outage`, `real-outage`, those above 300 a second, `mixes/` and `hosts/outages`.

@@ -15,7 +15,7 @@ All but `move` had [the mended checks](changed-checks-since-530cbd75.md#the-chec
 | `theft` | d3a5c3b0 | 11,983 | 31 of 32 | 33 of 33 | 3.3, 0.1 | 98 | The judge, on one 503 ([check-21](bugs/check-21.md)). The record now passes |
 | `exodus` | 089b78bc | 3,819 | 39 of 39 | 7 of 7 | 3.6, 0.0 | 48 | Nothing |
 | `payroll` | 61d49e10 | 12,219 | 38 of 39 | 7 of 7 | 3.9, 0.0 | 75 | One true `status` took 3.5 s |
-| `amnesia` | 658d980a | 6,812 | 49 of 51 | 4 of 4 | 1.8, 0.0 | 38 | The judge, on `reason_lost` ([checks-23](bugs/checks-23.md)). The record now fails only because no reorg dropped a payment from Brindle |
+| `amnesia` | 39c920cb | 6,812 | 49 of 51 | 4 of 4 | 1.8, 0.0 | 38 | The judge, on `reason_lost` ([checks-23](bugs/checks-23.md)). The record now fails only because no reorg dropped a payment from Brindle |
 | `relapse` | 05419947 | 9,191 | 29 of 29 | 6 of 6 | 2.1, 0.1 | 33 | Nothing |
 | `regrowth` | 05419947 | 11,537 | 36 of 36 | 7 of 7 | 1.7, 0.0 | 33 | Nothing |
 | `repeats` | 05419947 | 5,293 | 38 of 38 | 3 of 3 | 2.0, 0.1 | 86 | Nothing |

@@ -12,6 +12,8 @@ Test: go test ./internal/tools/payroll -run InARecentBlock
 **Why the payment still fails.** `failed` is true, since this gateway will never pay it. To wait for finality and send the row after a reorg would pay twice, whenever a node includes the dropped transaction again or its run resends it.
 So the row needs another run. The original case no longer shows that, only because its row is too young to be searched for.
 
+A second reading agrees, narrowly. The code's name still says "paid", and to stay `queued` until the other transfer is final would be safe too.
+
 **Test.** It fails without the fix, on the message. After the reorg, the other account's run pays the row once.
 
 **Cost.** None.

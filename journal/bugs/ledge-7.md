@@ -14,6 +14,8 @@ A later reader cannot tell that case from a `cancel` that stopped between the le
 Brindle's state has only the last link, so that takes a search of the account's whole history, which has no bound and which nodes prune. The later answer is thus a "cannot tell", and never `unused` or `paid`.
 The other way out is to cancel every account's texts on Brindle too, which a depositor without gas there cannot do.
 
+A second reading accepts that as a limit, but not as a proof that nothing can be done: a bounded search could often tell, and a contract could record the first link's time. Neither was tried.
+
 **Test.** Both fail without the fix. The tests of [slip-2](slip-2.md) in Go and the SDK now expect the new state in place of `unused`. The SDK's, in `TestTheSDKPaysOnceByAnyPairOfWays`, fails without the fix too.
 
 **Cost.** One more state for callers, and no more requests. Such a text still reads `cancelled` first and `half_cancelled` later.

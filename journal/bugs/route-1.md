@@ -14,4 +14,6 @@ Test: go test ./internal/services/gateway/intake -run TestAKeyThatAFastClockHasS
 **What is left is a limit.** A new request from the true clock can be the same bytes as one that the fast machine sent an hour before its refusal, and that a proxy held. That one must not be paid.
 If the gateway cut the stamp down to its own time, it would pay every held attempt of the fast machine. Nothing is stored or lost meanwhile, and only that key waits.
 
+A second reading agrees.
+
 **Cost.** None.

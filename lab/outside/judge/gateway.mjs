@@ -112,7 +112,9 @@ export function endsNeverChange(h, broke) {
   for (const order of told.orders) {
     const ends = told.of(order).filter(isEnd)
     count += ends.length
-    const isSame = (end) => summary(end) === summary(ends[0]) || (ends[0].status === 'failed' && hasLostReason(told, ends[0], end))
+    const withFirstReason = (end) => (hasLostReason(told, ends[0], end) ? { ...end, reason: ends[0].reason } : end)
+    const firstOfEra = (end) => ends.find((other) => told.era(other) === told.era(end))
+    const isSame = (end) => summary(withFirstReason(end)) === summary(ends[0]) && endOf(end) === endOf(firstOfEra(end))
     const changed = told
       .of(order)
       .find((report) => (isEnd(report) ? !isSame(report) : ends.some((end) => isAfter(report, end) && told.era(end) === told.era(report))))
