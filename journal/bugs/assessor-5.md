@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestAPlanHoldsItsRoomUnt
 **Test.** It fails without the fix. The original case now passes.
 
 **Cost.** None.
+
+An independent test of the clients found the same bug. Its script passed in one run after the fix.

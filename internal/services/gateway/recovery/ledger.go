@@ -168,7 +168,8 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 			}
 		}
 	}
-	if to.IsKnown && (len(l.unsettled) == 0 || to.Next.Block <= l.after) {
+	// SECURITY: a batch that the chain names has run, even if a deep reorg has moved it to before the block at which it was planned.
+	if _, hasRun := l.unsettled[to.Next.Hash]; to.IsKnown && !hasRun && (len(l.unsettled) == 0 || to.Next.Block <= l.after) {
 		to.Next = client.ChainEnd{}
 	}
 	if err := l.Store.SaveNotes(ctx, lost); err != nil {

@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -185,4 +186,29 @@ func TestABackupFromBeforeAnInstantPaymentWasErasedHasItMadeOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecoveryMeetsABatchThatAReorgHasMovedToAnEarlierBlock(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder := t.TempDir()
+		p := l.StartPayer(t, folder, 10*dollar)
+		payOne(p, "first", store.Instant)
+		time.Sleep(time.Minute)
+		payOne(p, "moved", store.Instant)
+		p.Kill()
+		l.With(func(w *audittest.World) {
+			contents := make([][]evmtest.Tx, 40)
+			for _, block := range w.Brindle.Blocks[len(w.Brindle.Blocks)-len(contents):] {
+				contents[0] = append(contents[0], block.Txs...)
+			}
+			w.Brindle.Rebuild(contents...)
+		})
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+		p = l.StartPayer(t, folder, 10*dollar)
+		payOne(p, "later", store.Instant)
+		payOne(p, "moved", store.Instant)
+		if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar {
+			t.Errorf("three payments of a dollar gave the recipient %s", has)
+		}
+	})
 }
