@@ -20,8 +20,8 @@ type account struct {
 	sawBlock func(time.Time)
 }
 
-func (r *replica) newAccount(role string, key client.Key) *account {
-	a := &account{bridge: r.bridge, address: key.Address(), sawBlock: func(time.Time) {}}
+func (r *Replica) newAccount(role string, key client.Key) *account {
+	a := &account{bridge: r.Bridge, address: key.Address(), sawBlock: func(time.Time) {}}
 	a.export(r.Metrics, role)
 	return a
 }

@@ -18,7 +18,7 @@ import (
 func dollars(amount protocol.Amount) float64 { return float64(amount) / float64(protocol.Unit) }
 
 // exportBacklog registers what every replica reads from the database.
-func (r *replica) exportBacklog(server *intake.Server) {
+func (r *Replica) exportBacklog(server *intake.Server) {
 	gauge := func(name, help string, value func() float64) {
 		promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}

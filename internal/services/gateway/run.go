@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -14,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -27,18 +31,39 @@ const (
 	memoryLimit = 384 << 20
 )
 
-// replica is one process of a gateway.
-type replica struct {
-	*daemon.Service
-	config      Config
-	bridge      *client.Client
-	sponsorKey  client.Key
-	bookLedgers [len(protocol.Sides)]statement.Ledger
+// Surroundings are all that a replica reaches outside its process. Run opens the real ones, and the simulation brings its own.
+type Surroundings struct {
+	Deployment      protocol.Deployment
+	Key, SponsorKey client.Key
+	Bridge          *client.Client
+	BookLedgers     [len(protocol.Sides)]statement.Ledger
+	OpenStore       func(context.Context) (*store.Store, error)
+	Screen          dispatch.Screener // or nil
+	Log             *slog.Logger
+	Metrics         *prometheus.Registry
+}
+
+// Replica is one process of a gateway. It serves the HTTP API, which answers 503 until Work has started it.
+type Replica struct {
+	Surroundings
+	config Config
 
 	// handler is nil until the database is open and has been compared with the ledgers.
 	handler atomic.Pointer[http.Handler]
 	// These say why the database cannot be used, why it takes no payments, and why the ledgers cannot be read.
 	database, writes, ledgers lastError
+}
+
+// NewReplica starts nothing.
+func NewReplica(config Config, around Surroundings) *Replica {
+	r := &Replica{Surroundings: around, config: config}
+	_ = r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
+	return r
+}
+
+// Ready returns why /readyz fails, or nil.
+func (r *Replica) Ready() error {
+	return errors.Join(r.database.get(), r.writes.get(), r.ledgers.get())
 }
 
 // Run serves until ctx ends. It waits for a database or nodes that are down, since hosts restart in any order.
@@ -55,30 +80,36 @@ func Run(ctx context.Context, config Config) error {
 		}
 		defer lock.Close()
 	}
-	r := &replica{Service: svc, config: config, sponsorKey: svc.Key}
+	around := Surroundings{Deployment: svc.Deployment, Key: svc.Key, SponsorKey: svc.Key, Log: svc.Log, Metrics: svc.Metrics}
+	around.OpenStore = func(ctx context.Context) (*store.Store, error) {
+		return store.Open(ctx, config.Location(), svc.Deployment, svc.Key.Address())
+	}
 	if config.SponsorKey != (keys.Config{}) {
-		if r.sponsorKey, err = keys.Open(config.SponsorKey); err != nil {
+		if around.SponsorKey, err = keys.Open(config.SponsorKey); err != nil {
 			return fmt.Errorf("[sponsor_key]: %w", err)
 		}
 	}
-	if r.bridge, err = client.Open(config.Client(svc.Deployment)); err != nil {
+	if around.Screen, err = config.Screening.Open(); err != nil {
 		return err
 	}
-	defer r.bridge.Close()
+	if around.Bridge, err = client.Open(config.Client(svc.Deployment)); err != nil {
+		return err
+	}
+	defer around.Bridge.Close()
 	for side, ledger := range []client.NodeConfig{config.Ashgrove, config.Brindle} {
 		end := svc.Deployment.End(protocol.Side(side))
 		nodes := ethrpc.DialQuorum(end.ChainID, ledger.URLs...)
 		defer nodes.Close()
-		r.bookLedgers[side] = statement.NewLedger(nodes, end.Token)
+		around.BookLedgers[side] = statement.NewLedger(nodes, end.Token)
 	}
 
-	_ = r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
-	svc.Try(r.work)
+	r := NewReplica(config, around)
+	svc.Try(r.Work)
 	svc.Serve(config.Listen, config.TLS, r)
-	return svc.Run(ctx, func() error { return errors.Join(r.database.get(), r.writes.get(), r.ledgers.get()) })
+	return svc.Run(ctx, r.Ready)
 }
 
-func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+func (r *Replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if handler := r.handler.Load(); handler != nil {
 		(*handler).ServeHTTP(w, request)
 	} else {
@@ -87,7 +118,7 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 }
 
 // await repeats a step of the start until it succeeds or ctx ends. It returns only the one error that waiting cannot cure.
-func (r *replica) await(ctx context.Context, incurable error, step func(context.Context) error) (err error) {
+func (r *Replica) await(ctx context.Context, incurable error, step func(context.Context) error) (err error) {
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	service.Loop(waiting, r.Log, nil, retryEvery, func(context.Context) error {
@@ -103,9 +134,9 @@ func (r *replica) await(ctx context.Context, incurable error, step func(context.
 }
 
 // openStore returns neither a store nor an error if ctx ends first.
-func (r *replica) openStore(ctx context.Context) (db *store.Store, err error) {
+func (r *Replica) openStore(ctx context.Context) (db *store.Store, err error) {
 	err = r.await(ctx, store.ErrForeign, func(ctx context.Context) (err error) {
-		db, err = store.Open(ctx, r.config.Location(), r.Deployment, r.Key.Address())
+		db, err = r.OpenStore(ctx)
 		return err
 	})
 	return db, err

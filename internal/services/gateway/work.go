@@ -34,8 +34,8 @@ const (
 // task runs until its context ends.
 type task = func(context.Context)
 
-// work runs everything that needs the database.
-func (r *replica) work(ctx context.Context) error {
+// Work runs everything that needs the database, until ctx ends.
+func (r *Replica) Work(ctx context.Context) error {
 	db, err := r.openStore(ctx)
 	if db == nil {
 		return err
@@ -59,27 +59,23 @@ func together(ctx context.Context, tasks ...task) {
 	running.Wait()
 }
 
-func (r *replica) tasks(db *store.Store) ([]task, error) {
+func (r *Replica) tasks(db *store.Store) ([]task, error) {
 	host, _ := os.Hostname() // The name is only shown to operators.
 	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)
 	notifier, err := notify.New(db, r.config.Webhooks, name, r.Log, r.Metrics)
 	if err != nil {
 		return nil, err
 	}
-	screen, err := r.config.Screening.Open()
-	if err != nil {
-		return nil, err
-	}
-	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
-	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{r.Key.Address(), r.sponsorKey.Address()}), Ledgers: r.bookLedgers}
+	payer := treasury.New(treasury.Config{Client: r.Bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
+	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{r.Key.Address(), r.SponsorKey.Address()}), Ledgers: r.BookLedgers}
 	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: r.bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
-		Screen: screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
+		Store: db, Client: r.Bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
+		Screen: r.Screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			room := new(client.SharedRoom)
 			carriers, err := payer.Carriers(term, room)
 			for _, direction := range protocol.Directions {
-				carriers = append(carriers, sponsor.New(r.bridge, db, r.sponsorKey, direction, room, r.Log))
+				carriers = append(carriers, sponsor.New(r.Bridge, db, r.SponsorKey, direction, room, r.Log))
 			}
 			return carriers, err
 		},
@@ -109,14 +105,14 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 			return errors.Join(db.Prune(ctx, retention), db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, retention)))
 		}),
 	}
-	if r.sponsorKey.Address() != own.address {
-		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.sponsorKey).refresh))
+	if r.SponsorKey.Address() != own.address {
+		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.SponsorKey).refresh))
 	}
 	return tasks, nil
 }
 
 // serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.
-func (r *replica) serve(ctx context.Context, server *intake.Server) {
+func (r *Replica) serve(ctx context.Context, server *intake.Server) {
 	if err := r.await(ctx, store.ErrStale, server.Verify); err != nil {
 		r.Log.Error("sending nothing", "error", err)
 	}
@@ -131,6 +127,6 @@ func (r *replica) serve(ctx context.Context, server *intake.Server) {
 	})(ctx)
 }
 
-func (r *replica) every(interval time.Duration, name string, step func(context.Context) error) task {
+func (r *Replica) every(interval time.Duration, name string, step func(context.Context) error) task {
 	return func(ctx context.Context) { service.Loop(ctx, r.Log.With("task", name), nil, interval, step) }
 }

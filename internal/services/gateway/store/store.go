@@ -86,10 +86,17 @@ func connect(location string, deployment protocol.Deployment, treasury common.Ad
 
 // Open opens the database at a path or a PostgreSQL URL, and creates or migrates its tables if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
+	return OpenThrough(ctx, location, deployment, treasury, func(*database.DB) {})
+}
+
+// OpenThrough is Open for a caller that stands between the store and its connections, as the simulation does.
+// wrap may replace the two pools before their first query.
+func OpenThrough(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address, wrap func(*database.DB)) (*Store, error) {
 	s, err := connect(location, deployment, treasury)
 	if err != nil {
 		return nil, err
 	}
+	wrap(s.db)
 	if err := s.prepare(ctx); err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
