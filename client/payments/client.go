@@ -65,6 +65,7 @@ func Open(config Config) (*Client, error) {
 func (c *Client) Close() { c.config.HTTP.CloseIdleConnections() }
 
 // Create returns once the gateway has the payment on disk. However often it is called with one key, one payment is made.
+// A key that the gateway has refused stays refused, so try again under a new one.
 func (c *Client) Create(ctx context.Context, idempotencyKey string, request Request) (Payment, error) {
 	if err := CheckKey(idempotencyKey); err != nil {
 		return Payment{}, err

@@ -39,6 +39,7 @@ type Error struct {
 	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,not_booked,period_pruned,payment_pruned,events_pruned,too_large,queue_full,unavailable,needs_recovery"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
+	Repeat  bool   `json:"repeat,omitempty" doc:"The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key."`
 }
 
 func (e *Error) Error() string {

@@ -1,8 +1,6 @@
 package payments
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"net/http"
 	"strings"
 )
@@ -22,13 +20,4 @@ func CheckKey(key string) error {
 
 func isHeaderText(text string) bool {
 	return text != "" && text == strings.TrimSpace(text) && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
-}
-
-// PaidElsewhere is the reason of a payroll's row that has failed because another account sent the same payment while it waited.
-// That payment may not be final.
-const PaidElsewhere = "paid_elsewhere"
-
-// PayrollKey begins the idempotency keys under which `trestle pay` asks for a row. A gateway knows a row by it.
-func (r Request) PayrollKey() string {
-	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", r.Direction, r.Recipient[:], uint64(r.Amount), r.LedgerReference)))
 }

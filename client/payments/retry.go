@@ -40,11 +40,11 @@ func (e *Error) isTemporary() bool {
 		e.Status == http.StatusNotFound && e.Code != NotFound
 }
 
-// mayPass reports that the same request could be accepted a moment later, or by another replica.
+// mayPass reports a refusal that the gateway has not stored, so the same request could be accepted later, or by another replica.
 //
 // SECURITY: such a refusal says nothing about an earlier attempt that got no answer, and may still arrive.
 func (e *Error) mayPass() bool {
-	return e.Code == "" || e.Code == Unauthorized || e.Code == Forbidden || e.Code == LimitExceeded || e.Code == ReferenceInUse
+	return e.Code == "" || e.Code == Unauthorized || e.Code == Forbidden
 }
 
 // mayArrive reports whether an attempt that failed may have been carried out, or may be yet.
@@ -110,7 +110,6 @@ func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.APIKey)
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Trestle-Sent", strconv.FormatInt(time.Now().UnixMilli(), 10))
 	if out.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", out.idempotencyKey)
 	}

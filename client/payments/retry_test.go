@@ -21,7 +21,7 @@ func TestARefusalThatMayPassDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
 		return server
 	}
 	for first, mayArrive := range map[int]bool{http.StatusGatewayTimeout: true, http.StatusTooManyRequests: false} {
-		for code, mayPass := range map[string]bool{"reference_in_use": true, "limit_exceeded": true, "idempotency_conflict": false} {
+		for code, mayPass := range map[string]bool{"forbidden": true, "unauthorized": true, "reference_in_use": false, "limit_exceeded": false, "idempotency_conflict": false} {
 			refusal := fmt.Sprintf(`{"error":{"status":409,"code":%q}}`, code)
 			config := Config{APIKey: "k", URLs: []string{
 				serve(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(first) }).URL,
@@ -64,7 +64,7 @@ func TestOnlyTheGatewaysOwnAnswerIsADenial(t *testing.T) {
 	var (
 		found     = answering(http.StatusOK, `{"id":"pay_1"}`)
 		denied    = answering(http.StatusNotFound, `{"error":{"status":404,"code":"not_found"}}`)
-		limited   = answering(http.StatusForbidden, `{"error":{"status":403,"code":"limit_exceeded"}}`)
+		unscoped  = answering(http.StatusForbidden, `{"error":{"status":403,"code":"forbidden"}}`)
 		unrouted  = answering(http.StatusNotFound, "404 page not found")
 		forbidden = answering(http.StatusForbidden, "<html>")
 	)
@@ -72,16 +72,16 @@ func TestOnlyTheGatewaysOwnAnswerIsADenial(t *testing.T) {
 		first, second http.HandlerFunc
 		want          error
 	}{
-		"a proxy's 404":                    {unrouted, found, nil},
-		"a proxy's 404 in JSON":            {answering(http.StatusNotFound, `{"error":{"code":"NO_ROUTE"}}`), found, nil},
-		"a proxy's 403":                    {forbidden, found, nil},
-		"the gateway's 404":                {denied, found, NotFound},
-		"the gateway's 404 after another":  {unrouted, denied, NotFound},
-		"only proxies' 404s":               {unrouted, unrouted, ErrUnknown},
-		"only proxies' 403s":               {forbidden, forbidden, Code("")},
-		"a proxy's 403 and an outage":      {answering(http.StatusBadGateway, ""), forbidden, ErrUnknown},
-		"a limit after a 404 that may lie": {unrouted, limited, ErrUnknown},
-		"a limit after a proxy's 403":      {forbidden, limited, LimitExceeded},
+		"a proxy's 404":                   {unrouted, found, nil},
+		"a proxy's 404 in JSON":           {answering(http.StatusNotFound, `{"error":{"code":"NO_ROUTE"}}`), found, nil},
+		"a proxy's 403":                   {forbidden, found, nil},
+		"the gateway's 404":               {denied, found, NotFound},
+		"the gateway's 404 after another": {unrouted, denied, NotFound},
+		"only proxies' 404s":              {unrouted, unrouted, ErrUnknown},
+		"only proxies' 403s":              {forbidden, forbidden, Code("")},
+		"a proxy's 403 and an outage":     {answering(http.StatusBadGateway, ""), forbidden, ErrUnknown},
+		"a 403 after a 404 that may lie":  {unrouted, unscoped, ErrUnknown},
+		"a 403 after a proxy's 403":       {forbidden, unscoped, Forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -33,6 +33,6 @@ for (const [i, { payment, error }] of results.entries()) {
     const { status, reason, source } = isPruned ? payment : await gateway.wait(payment.id, { until: ['owed'] })
     report(payment.reference, status, reason?.message ?? source?.hash)
   } else {
-    report(payouts[i]?.reference, 'refused', error?.message)
+    report(payouts[i]?.reference, 'refused', error?.message) // Its key stays refused, so give it a new reference.
   }
 }

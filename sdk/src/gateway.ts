@@ -24,19 +24,22 @@ export type GatewayConfig = {
   attemptTimeout?: number
 }
 
-/** The gateway has refused a request, which changed nothing. */
+/** The gateway has refused a request. A payment's key that it has refused stays refused, so try again under a new one. */
 export class GatewayError extends RefusedError {
   override name = 'GatewayError'
   readonly status: number
   override readonly code: GatewaySchemas['Error']['code'] | 'proxy_refused'
   /** The part of the request that is wrong, such as `order.signature`. */
   readonly field?: string
+  /** The key had been refused before, and this is that refusal again. */
+  readonly repeat: boolean
 
-  constructor(status: number, { code, field, message }: Partial<GatewaySchemas['Error']> = {}) {
+  constructor(status: number, { code, field, message, repeat }: Partial<GatewaySchemas['Error']> = {}) {
     super([field, message ?? `The server answered with status ${status}.`].filter(Boolean).join(': '))
     this.status = status
     this.code = code ?? 'proxy_refused'
     this.field = field
+    this.repeat = repeat ?? false
   }
 }
 
@@ -69,12 +72,11 @@ const isTemporary = ({ status = 0, code }: { status?: number; code?: string } = 
 const unsent = 'Not Sent'
 
 /**
- * Whether the same request could be accepted a moment later, or by another replica.
+ * Whether the gateway has not stored a refusal, so that the same request could be accepted later, or by another replica.
  *
  * SECURITY: such a refusal says nothing about an earlier attempt that got no answer, and may still arrive.
  */
-const mayPass = ({ code }: { code: string }): boolean =>
-  ['proxy_refused', 'unauthorized', 'forbidden', 'limit_exceeded', 'reference_in_use'].includes(code)
+const mayPass = ({ code }: { code: string }): boolean => ['proxy_refused', 'unauthorized', 'forbidden'].includes(code)
 
 /**
  * When a call gets no answer, a 429, a 5xx or a proxy's 404, it repeats its request at the next replica, until its signal aborts.
@@ -209,7 +211,6 @@ export class Gateway {
   /** Turns a lost or a torn answer into a 503. */
   async #fetch(request: Request, { signal, leastTimeout = 0, isDownload }: CallOptions): Promise<Response> {
     const fetchWhole = async () => {
-      request.headers.set('Trestle-Sent', String(Date.now()))
       const attempt = new AbortController()
       const giveUp = () => attempt.abort(new DOMException('The operation was aborted due to timeout', 'TimeoutError'))
       const timer = setTimeout(giveUp, Math.max(this.#attemptTimeout, leastTimeout))

@@ -140,14 +140,14 @@ test("a page that is not the API's gives its readers an error with a code", asyn
 
 test("a gateway's refusal that may pass does not speak for an unanswered attempt", async (t) => {
   for (const [first, code, isInDoubt] of [
-    [504, 'reference_in_use', true],
-    [504, 'limit_exceeded', true],
+    [504, 'forbidden', true],
+    [504, 'reference_in_use', false],
+    [504, 'limit_exceeded', false],
     [504, 'idempotency_conflict', false],
-    [429, 'reference_in_use', false],
+    [429, 'forbidden', false],
   ] as const) {
     const refusal = { error: { status: 409, code } }
-    t.mock.method(globalThis, 'fetch', async ({ url, headers }: Request) => {
-      assert.ok(Number(headers.get('Trestle-Sent')) > 0)
+    t.mock.method(globalThis, 'fetch', async ({ url }: Request) => {
       if (new URL(url).port === '1') return new Response('', { status: first })
       return url.endsWith('batch') ? Response.json({ results: [refusal] }) : Response.json(refusal, { status: 409 })
     })

@@ -3,6 +3,7 @@ package payroll
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,11 +26,14 @@ const gatewayWait = 10 * time.Second
 // cancelledDetail ends the Detail of a row that no run through that gateway will pay, whichever machine it is on.
 const cancelledDetail = " is cancelled; to pay the row after all, give it a new reference"
 
+// paidElsewhere is the reason with which a gateway of 47ddc915 failed a row that another account had sent.
+const paidElsewhere = "paid_elsewhere"
+
 // gateway has a company's treasury pay.
 type gateway struct {
 	client  *payments.Client
 	account payments.Account
-	// attempts counts the payments of each row that had failed before this run. Each keeps its idempotency key.
+	// attempts counts the idempotency keys of each row that are spent, on a payment that had failed before this run or on a refusal.
 	attempts map[*Row]int
 	// wasOpen has the rows whose present payment this run has seen on its way.
 	wasOpen map[*Row]bool
@@ -80,7 +84,7 @@ func (*gateway) refused(*Row, string) {}
 // keyOf begins a row's idempotency keys. Every run has the same, so it meets the payment that an earlier run made, and learns of its cancellation.
 // The ledger_reference is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
 func keyOf(direction protocol.Direction, row *Row) string {
-	return requestOf(direction, row).PayrollKey()
+	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", direction, row.Recipient[:], uint64(row.Amount), row.Reference)))
 }
 
 func requestOf(direction protocol.Direction, row *Row) payments.Request {
@@ -132,7 +136,7 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 	results, err := g.client.CreateMany(ctx, requests)
 	for i, result := range results {
 		switch row, payment := rows[i], result.Payment; {
-		case payment != nil && g.failedBefore(row, payment):
+		case payment != nil && g.failedBefore(row, payment), result.Error != nil && result.Error.Repeat:
 			g.attempts[row]++
 			again = append(again, row)
 		case payment != nil:
@@ -218,7 +222,7 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	if payment.Status == payments.Cancelled {
 		row.Detail = "the gateway's " + payment.ID + cancelledDetail
 	}
-	if payment.Reason.Code == payments.PaidElsewhere { // SECURITY: the row has not failed, and must not be paid another way.
+	if payment.Reason.Code == paidElsewhere { // SECURITY: the row has not failed, and must not be paid another way.
 		row.setAside(row.Detail)
 	} else if isUnpaid(payment.Status) {
 		row.Result = Failed

@@ -173,3 +173,13 @@ func (o *office) call(side protocol.Side, from, to common.Address, data []byte) 
 	o.Submit(side, evmtest.Tx{From: from, To: to, Data: data})
 	o.Step(side)
 }
+
+// elsewhere runs something on another machine, which has no record of any run.
+func (o *office) elsewhere(options Options, do func()) {
+	own := o.Options
+	o.Options = options
+	o.moveToAnotherFolder()
+	o.Archive = o.t.TempDir()
+	do()
+	o.Options = own
+}

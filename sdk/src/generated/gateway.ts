@@ -315,6 +315,8 @@ export interface components {
             code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "payment_pruned" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
             field?: string;
             message: string;
+            /** @description The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key. */
+            repeat?: boolean;
             /** Format: int64 */
             status: number;
         };
@@ -692,9 +694,7 @@ export interface operations {
         parameters: {
             query?: never;
             header?: {
-                /** @description When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted. */
-                "Trestle-Sent"?: number;
-                /** @description Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each. */
+                /** @description Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each, and none once it has been refused. */
                 "Idempotency-Key"?: string;
             };
             path?: never;
@@ -738,10 +738,7 @@ export interface operations {
     createPayments: {
         parameters: {
             query?: never;
-            header?: {
-                /** @description When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted. */
-                "Trestle-Sent"?: number;
-            };
+            header?: never;
             path?: never;
             cookie?: never;
         };

@@ -14,19 +14,12 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// Attempt is the header by which the attempts at one payment are ordered.
-type Attempt struct {
-	Sent int64 `header:"Trestle-Sent" minimum:"0" doc:"When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted."`
-}
-
 type createInput struct {
-	Attempt
-	Key     string `header:"Idempotency-Key" doc:"Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each."`
+	Key     string `header:"Idempotency-Key" doc:"Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each, and none once it has been refused."`
 	RawBody []byte
 }
 
 type manyInput struct {
-	Attempt
 	RawBody []byte
 }
 
@@ -39,7 +32,6 @@ func (s *Server) create(ctx context.Context, input *createInput) (payments.Payme
 	if refused != nil {
 		return payments.Payment{}, refused
 	}
-	submission.Sent = input.Sent
 	accepted, err := s.Store.Accept(ctx, []store.Submission{submission})
 	if err != nil {
 		return payments.Payment{}, err
@@ -65,7 +57,6 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 		if submission, refused := s.prepareRaw(callerOf(ctx), raw, now); refused != nil {
 			results[i].Error = refused.wire()
 		} else {
-			submission.Sent = input.Sent
 			submissions, places = append(submissions, submission), append(places, &results[i])
 		}
 	}

@@ -49,7 +49,7 @@ func invalid(field, format string, args ...any) *refusal {
 }
 
 func (r *refusal) Error() string  { return r.wire().Error() }
-func (r *refusal) Unwrap() error  { return r.Code }
+func (r *refusal) Unwrap() error  { return r.wire() }
 func (r *refusal) GetStatus() int { return r.Status }
 
 func (r *refusal) wire() *payments.Error { return (*payments.Error)(r) }
@@ -69,11 +69,16 @@ func (s *Server) explain(err error) *refusal {
 	if refused, is := errors.AsType[*refusal](err); is {
 		return refused
 	}
+	if first, is := errors.AsType[*store.RefusedError](err); is {
+		again := refuse(first.Code, first.Field, "%v", first)
+		again.Repeat = true
+		return again
+	}
 	for known, code := range map[error]payments.Code{
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
-		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable, store.ErrOvertaken: payments.Unavailable,
+		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable,
 		store.ErrPromoted: payments.Unavailable, store.ErrNewcomer: payments.Unavailable,
 	} {
 		if errors.Is(err, known) {

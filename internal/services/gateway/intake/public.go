@@ -137,6 +137,7 @@ func (s *Server) preparePublic(order client.Authorization) (store.Submission, *r
 	// The store counts gas. Every order counts the same here, so that the limit also bounds the bridge's fees.
 	submission.Gas = order.SponsoredGas(false)
 	submission.Daily.Gas = submission.Gas * uint64(s.Public.DailyOrders)
+	submission.IsPublic = true
 	submission.Refusal = nil // That of prepare is worded for the company.
 	if refused := s.admitPublic(order, submission.Route, time.Now()); refused != nil {
 		submission.Refusal = refused

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"strings"
@@ -58,7 +59,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 		"order.valid_before": {signed(func(a *client.Authorization) { a.ValidBefore *= 1_000 })},
 	} {
 		for _, body := range bodies {
-			f.wantRefusal(body, f.send("all", create, "key", body), payments.InvalidRequest, field)
+			f.wantRefusal(body, f.send("all", create, rand.Text(), body), payments.InvalidRequest, field)
 		}
 	}
 	for _, key := range []string{"", "caf\xe9", strings.Repeat("k", 256)} {
@@ -154,7 +155,7 @@ func TestLaterAStoppedQueueAndAnExpiredOrderRefuseOnlyNewKeys(t *testing.T) {
 		known := fmt.Sprint("known ", i)
 		must.Get(f.as("all").Create(t.Context(), known, c.request))
 		must.NoError(t, f.Refresh(t.Context()))
-		for key, want := range map[string]payments.Code{known: "", "new": c.want} {
+		for key, want := range map[string]payments.Code{known: "", fmt.Sprint("new ", i): c.want} {
 			submission, _ := f.prepare(&f.APIKeys[0], payments.Keyed{IdempotencyKey: key, Request: c.request}, time.Now().Add(2*time.Hour))
 			var got payments.Code
 			if err := must.Get(f.Store.Accept(t.Context(), []store.Submission{submission}))[0].Err; err != nil {
@@ -182,7 +183,7 @@ func TestAStoredKeyIsAnsweredThoughItsReferenceIsNoLongerClean(t *testing.T) {
 	own.LedgerReference = unclean
 	order := signedBurn(1, func(a *client.Authorization) { a.Order = client.Burn(bob, a.Amount, unclean) })
 	for field, request := range map[string]payments.Request{"ledger_reference": own, "order.reference": order} {
-		f.wantRefusal(field, f.send("all", create, "new", textOf(request)), payments.InvalidRequest, field)
+		f.wantRefusal(field, f.send("all", create, "new "+field, textOf(request)), payments.InvalidRequest, field)
 		normalize(&request)
 		must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: field, Route: routeOf(request), Request: request}}}))
 		if answer := f.send("all", create, field, textOf(request)); answer.Code != http.StatusOK {

@@ -170,8 +170,9 @@ func TestALostPaymentKeepsItsLedgerReference(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
+		others = alike("later")
 		others[0].Request.LedgerReference = "INV-1"
-		pay(p, others[:1], paid) // After the retention, as without a loss, any key shows the transfer.
+		pay(p, others[:1], paid) // After the retention, as without a loss, any new key shows the transfer.
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
@@ -25,8 +24,8 @@ type Submission struct {
 	Gas uint64
 	// Daily limits its Caller. A field that is zero sets no limit.
 	Daily Spending
-	// Sent is when its request was sent, by the caller's clock, or 0.
-	Sent int64
+	// IsPublic means that a stranger sent it, who must not be able to fill the disk with refusals.
+	IsPublic bool
 	// Refusal, if set, is the answer unless the key is known. It is for what must not refuse a retry, such as a full queue.
 	Refusal error
 }
@@ -35,7 +34,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOvertaken, ErrOldKeysUnread or the submission's Refusal. Nothing has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, the submission's Refusal or a *RefusedError. No payment has been stored for it.
 	Err error
 }
 
@@ -111,12 +110,12 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			continue
 		}
 		if isLost := t.recognise(c, made) || notes.recall(c); !isLost {
-			c.Refusal = t.checkOldKeys(c.Payment, old, c.Refusal)
+			c.Refusal = cmp.Or(earlier.refusals.check(c), t.checkOldKeys(c.Payment, old, c.Refusal))
 		}
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 		}
-		c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), orphans.check(c, made), earlier.refusals.check(c))
+		c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), orphans.check(c, made))
 		if c.answer.Err == nil && !c.isRecalled {
 			c.answer.Err = t.spend(c.Submission)
 		}
@@ -193,7 +192,7 @@ func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
 	*earlier = precedents{stubs: stubs{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
 	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
-	t.queueRefusals(earlier.refusals, candidates)
+	t.queueRefusals(earlier.refusals, ids)
 	t.queuePayments(&earlier.withClaims, "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
 	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
 }
@@ -222,17 +221,10 @@ func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) erro
 	return err
 }
 
-// lateAfter is how long a request may take to be stored before it CameLate.
-const lateAfter = 5 * time.Second
-
 func (t *session) enqueue(c *candidate) row {
 	created := max(t.now, t.state.Newest.Created+1) // Times thus rise with Seqs.
 	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
 	t.state.Newest = mark{c.Seq, created}
-	if c.Request.LedgerReference != "" && c.Sent != 0 && c.Created.Sub(time.UnixMilli(c.Sent)) > lateAfter {
-		c.CameLate = true
-		c.body = encodeRow(paymentFormat, &c.Payment)
-	}
 	if !c.IsRefill {
 		t.noteUnwitnessed()
 	}

@@ -60,10 +60,10 @@ func TestAnOrderOrLedgerReferenceBelongsToOnePaymentAtATime(t *testing.T) {
 				return s
 			}
 			f.is(f.accept(as("a"), as("b"))[1].Err, ErrReferenceInUse)
-			f.is(f.accept(as("b"))[0].Err, ErrReferenceInUse)
+			f.is(f.accept(as("b2"))[0].Err, ErrReferenceInUse)
 
 			ok(f.Cancel(f.Context(), IDOf(as("a").Key)))
-			f.is(f.accept(as("b"))[0].Err, nil)
+			f.is(f.accept(as("b3"))[0].Err, nil)
 			f.judge(Verdict{Seq: f.queue(s.Route)[0]})
 			f.is(f.accept(as("c"))[0].Err, nil)
 
@@ -105,6 +105,7 @@ func TestReplicasThatRaceAcceptEachKeyOnceAndShareLimits(t *testing.T) {
 		f.is(answers[0].Err, ErrLimit)
 		f.is(answers[1].Err, nil)
 		f.is(f.write(f.Context(), func(t *session) error { t.state.Day--; return nil }), nil)
+		over.Key = "the next day"
 		f.is(f.accept(over)[0].Err, nil)
 	})
 }

@@ -15,7 +15,7 @@ import (
 // paymentFormat leaves out Seq and Created, which are columns, and the ID, which follows from the Key.
 func paymentFormat(c *coder, p *Payment) {
 	text(c, &p.Key)
-	flaggedRoute(c, &p.Route, &p.HasOwnID, &p.CameLate)
+	flaggedRoute(c, &p.Route, &p.HasOwnID) // Rows of schemas up to 12 may have the next flag set, so it is not free.
 	text(c, &p.Caller)
 	c.flag(&p.IsRefill)
 	requestFormat(c, &p.Request)

@@ -106,7 +106,7 @@ func TestAWithheldOrderIsNeverSentAndNeverComesBack(t *testing.T) {
 
 		f.judge(Verdict{Seq: 1, Reason: withheld.Reason})
 		f.equal(f.story(), []string{"first cancelled"})
-		f.is(changed("again", unsignedParts), ErrReferenceInUse)
+		f.is(changed("once more", unsignedParts), ErrReferenceInUse)
 		f.is(changed("signed anew", func(s *Submission) { s.Request.Order.ValidBefore++ }), nil)
 	})
 }

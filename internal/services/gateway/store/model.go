@@ -50,8 +50,6 @@ type Payment struct {
 	IsRefill bool
 	// HasOwnID is false for a payment that was first accepted under schema 1 or 2, and so is shown with its key's ID.
 	HasOwnID bool
-	// CameLate means that it has a ledger reference, and that its request was long on its way, by the caller's clock.
-	CameLate bool
 	// Deferral is no part of what was acknowledged. Due sets it to why the payment was deferred.
 	Deferral payments.Reason
 	// IsUnscreened keeps an order from being sent, as a Deferral that withholds it does. It is not stored.

@@ -55,7 +55,7 @@ func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 		}
 	}
 	// Events name payments, and both name batches.
-	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneRefusals, t.ageFound} {
+	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.ageFound} {
 		if hasDeleted, err := step(before); hasDeleted || err != nil {
 			return hasDeleted, err
 		}

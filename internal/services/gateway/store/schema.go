@@ -91,6 +91,7 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
+	finalRefusalsMigration,
 }
 
 var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")

@@ -45,7 +45,6 @@ type carrier struct {
 	*Treasury
 	side      protocol.Side
 	chain     *client.Chain
-	others    *payerSearch
 	isStalled atomic.Bool
 	hasLinked bool // whether the ledger has shown any link of the treasury
 	// repairedAt is the block of the last repair whose orphans have been ended.
@@ -93,12 +92,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	}
 	var payable []client.LinkedOrder
 	var members []store.Member
-	elsewhere := c.others.verdicts(queued, checked.Verdicts)
 	for i, verdict := range checked.Verdicts {
-		if other, isStopped := elsewhere[i]; isStopped {
-			plan.Verdicts = append(plan.Verdicts, other)
-			continue
-		}
 		if verdict.Err != nil {
 			c.setAside(&plan, &queued[i], verdict)
 			continue

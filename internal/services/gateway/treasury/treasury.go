@@ -53,13 +53,12 @@ func (t *Treasury) Carriers(term context.Context, room *client.SharedRoom) ([]di
 		if err != nil {
 			return nil, err
 		}
-		both[side] = &carrier{Treasury: t, side: side, chain: t.config.Client.NewChain(t.config.Key, side, end), others: newPayerSearch(t.config, side)}
+		both[side] = &carrier{Treasury: t, side: side, chain: t.config.Client.NewChain(t.config.Key, side, end)}
 	}
 	both[protocol.Ashgrove].chain.Share(room)
 	for _, c := range both {
 		go c.chain.Run(term)
 		go c.reportTrouble(term)
-		go c.others.run(term)
 		go c.mend(term)
 		go c.shutOutDropped(term)
 		go t.readOldKeys(term, c.side)

@@ -49,29 +49,37 @@ func TestARequestThatAProxyHeldIsNotPaidAfterALaterCallWasRefused(t *testing.T) 
 			must.Get(f.as("all").Cancel(t.Context(), first.ID))
 			f.handler.ServeHTTP(httptest.NewRecorder(), <-held)
 			f.wantStored(1)
-			must.NoError(t, create(t.Context(), f.as("all")))
+			if again, _ := errors.AsType[*payments.Error](create(t.Context(), f.as("all"))); again == nil || again.Code != payments.ReferenceInUse || !again.Repeat {
+				t.Errorf("the refused key now gets %+v", again)
+			}
+			must.Get(f.as("all").Create(t.Context(), "third", request))
 			f.wantStored(2)
 		})
 	}
 }
 
-func TestAKeyThatAFastClockHasStampedNamesTheCause(t *testing.T) {
+func TestARefusalIsFinalForItsKeyWhateverTheRequestSays(t *testing.T) {
 	f, request := newFixture(t), toBob(5)
 	request.LedgerReference = "invoice 1"
-	must.Get(f.as("all").Create(t.Context(), "first", request))
-	sendAt := func(sent string) *httptest.ResponseRecorder {
+	first := must.Get(f.as("all").Create(t.Context(), "first", request))
+	send := func(key string) *httptest.ResponseRecorder {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/payments", bytes.NewReader(must.Get(json.Marshal(request))))
-		r.Header = http.Header{"Authorization": {"Bearer all"}, "Content-Type": {"application/json"}, "Idempotency-Key": {"second"}, "Trestle-Sent": {sent}}
+		r.Header = http.Header{"Authorization": {"Bearer all"}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
 		answer := httptest.NewRecorder()
 		f.handler.ServeHTTP(answer, r)
 		return answer
 	}
-	f.wantRefusal("the fast clock", sendAt("2000"), payments.ReferenceInUse, "")
+	f.wantRefusal("the first try", send("second"), payments.ReferenceInUse, "")
+	must.Get(f.as("all").Cancel(t.Context(), first.ID))
+	f.wantRefusal("the same bytes", send("second"), payments.ReferenceInUse, "")
+	f.wantRefusal("the key in quotes", send(`"second"`), payments.ReferenceInUse, "")
 	request.LedgerReference = "invoice 2"
-	if answer := sendAt("1000"); answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), "clock") {
-		t.Errorf("a slower clock gets %d %s", answer.Code, answer.Body)
+	if answer := send("second"); answer.Code != http.StatusConflict || !strings.Contains(answer.Body.String(), "under a new one") {
+		t.Errorf("another body gets %d %s", answer.Code, answer.Body)
 	}
+	request.LedgerReference = "unclean "
+	f.wantRefusal("an unclean text", send("third"), payments.InvalidRequest, "ledger_reference")
+	request.LedgerReference = "clean"
+	f.wantRefusal("its key", send("third"), payments.InvalidRequest, "ledger_reference")
 	f.wantStored(1)
-	sendAt("2001")
-	f.wantStored(2)
 }
