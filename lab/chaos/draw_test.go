@@ -43,9 +43,10 @@ func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 	if len(verbs) != 14 {
 		t.Errorf("only the verbs %v", verbs)
 	}
-	// This kind sends nothing through a gateway, so its networks have none.
-	for kind := scenario.Signer; kind <= scenario.Leader; kind++ {
-		if want := kind != scenario.Gateway && kind != scenario.GatewayDB; kinds[kind] != want {
+	// This kind sends nothing through a gateway and nothing fast, so its networks have no gateway and no filler.
+	absent := []scenario.Kind{scenario.Filler, scenario.Gateway, scenario.GatewayDB, scenario.DatabaseMachine, scenario.DatabaseRole}
+	for kind := scenario.Signer; kind <= scenario.WholeLedger; kind++ {
+		if want := !slices.Contains(absent, kind); kinds[kind] != want {
 			t.Errorf("kind %d is drawn: %t, want %t", kind, kinds[kind], want)
 		}
 	}

@@ -29,19 +29,20 @@ func numbered(format string, count int) (targets []scenario.Target) {
 }
 
 var (
+	processes    = scenario.Default().Processes
 	operators    = numbered("operator-%d", 5)
 	coordinators = numbered("coordinator-%d", 2)
 	apis         = numbered("api-%d", 2)
 	monitor      = []scenario.Target{"monitor", "monitor/ashgrove", "monitor/brindle"}
 	ledgers      = []scenario.Target{"ashgrove", "brindle"}
 	leaders      = []scenario.Target{"ashgrove/leader", "brindle/leader"}
-	validators   = slices.Concat(ledgers[0].Processes(), ledgers[1].Processes())
+	validators   = slices.Concat(processes(ledgers[0]), processes(ledgers[1]))
 )
 
 // withParts lists operators as wholes and as their processes.
 func withParts(operators []scenario.Target) (targets []scenario.Target) {
 	for _, operator := range operators {
-		targets = append(append(targets, operator), operator.Processes()...)
+		targets = append(append(targets, operator), processes(operator)...)
 	}
 	return targets
 }
@@ -56,7 +57,7 @@ func (d *drawing) castRoles() {
 	d.spare = slices.Concat(d.corrupt, apis, []scenario.Target{pick(d, coordinators...)})
 	d.forgetful = slices.Concat(withParts(operators), coordinators, apis, monitor)
 	for _, ledger := range ledgers {
-		if validator := pick(d, ledger.Processes()...); d.chance(0.5) {
+		if validator := pick(d, processes(ledger)...); d.chance(0.5) {
 			d.spare = append(d.spare, validator)
 		} else {
 			d.forgetful = append(d.forgetful, pick(d, validator, ledger+"/leader"))

@@ -23,7 +23,7 @@ import (
 // verb is how one word of the scenario format is carried out.
 type verb struct {
 	// expand turns one target of the file into those that begin is called for. A leader is resolved later.
-	expand func(scenario.Target) []scenario.Target
+	expand func(*scenario.Scenario, scenario.Target) []scenario.Target
 	// remote verbs need no supervisor, so they also work on a network that runs on other machines.
 	remote bool
 	// prepare, if any, is called when the run starts, and must have returned before the fault begins.
@@ -32,13 +32,13 @@ type verb struct {
 }
 
 var verbs = map[scenario.Verb]verb{
-	scenario.Kill:    {expand: scenario.Target.Processes, begin: kill},
-	scenario.Restart: {expand: scenario.Target.Processes, begin: restart},
-	scenario.Freeze:  {expand: scenario.Target.Processes, begin: freeze},
-	scenario.Cut:     {expand: scenario.Target.Processes, begin: cut},
-	scenario.Slow:    {expand: scenario.Target.Processes, begin: slow},
-	scenario.Wipe:    {expand: scenario.Target.Processes, begin: wipe},
-	scenario.Rewind:  {expand: scenario.Target.Processes, begin: rewind, prepare: snapshot},
+	scenario.Kill:    {expand: (*scenario.Scenario).Processes, begin: kill},
+	scenario.Restart: {expand: (*scenario.Scenario).Processes, begin: restart},
+	scenario.Freeze:  {expand: (*scenario.Scenario).Processes, begin: freeze},
+	scenario.Cut:     {expand: (*scenario.Scenario).Processes, begin: cut},
+	scenario.Slow:    {expand: (*scenario.Scenario).Processes, begin: slow},
+	scenario.Wipe:    {expand: (*scenario.Scenario).Processes, begin: wipe},
+	scenario.Rewind:  {expand: (*scenario.Scenario).Processes, begin: rewind, prepare: snapshot},
 	scenario.Lag:     {expand: nodes, begin: lag, remote: true},
 	scenario.Reorg:   {expand: itself, begin: reorg, remote: true},
 	scenario.Halt:    {expand: itself, begin: halt, remote: true},
@@ -49,10 +49,10 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Rotate:  {expand: signers, begin: rotate},
 }
 
-func itself(target scenario.Target) []scenario.Target { return []scenario.Target{target} }
+func itself(_ *scenario.Scenario, target scenario.Target) []scenario.Target { return []scenario.Target{target} }
 
-func nodes(target scenario.Target) []scenario.Target {
-	return slices.DeleteFunc(target.Processes(), func(t scenario.Target) bool { return t.Kind() == scenario.Signer })
+func nodes(s *scenario.Scenario, target scenario.Target) []scenario.Target {
+	return slices.DeleteFunc(s.Processes(target), func(t scenario.Target) bool { return t.Kind() == scenario.Signer })
 }
 
 // effect is a fault in force. Either function may be nil.
@@ -124,7 +124,7 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 			return nil, fmt.Errorf("fault %d: only the process's own machine can %s it: take the fault out, and inject it there", i+1, fault.Do)
 		}
 		for _, listed := range fault.Target {
-			for _, target := range how.expand(listed) {
+			for _, target := range how.expand(plan.Scenario, listed) {
 				_, exists := plan.Member(string(target))
 				exists = exists || fault.Do == scenario.Steal // every network has all five keys
 				if kind := target.Kind(); !exists && kind != scenario.Leader && kind != scenario.WholeLedger {

@@ -13,8 +13,8 @@ import (
 )
 
 // services leaves out an operator's nodes.
-func services(target scenario.Target) []scenario.Target {
-	return slices.DeleteFunc(target.Processes(), func(t scenario.Target) bool { return t.Kind() == scenario.SignerNode })
+func services(s *scenario.Scenario, target scenario.Target) []scenario.Target {
+	return slices.DeleteFunc(s.Processes(target), func(t scenario.Target) bool { return t.Kind() == scenario.SignerNode })
 }
 
 // lie runs a liar in the target's place. A liar with nothing to lie about counts nothing, which is no failure.

@@ -22,8 +22,8 @@ type theftState struct {
 	holds map[scenario.Target]int
 }
 
-func signers(target scenario.Target) []scenario.Target {
-	return slices.DeleteFunc(target.Processes(), func(t scenario.Target) bool { return t.Kind() != scenario.Signer })
+func signers(s *scenario.Scenario, target scenario.Target) []scenario.Target {
+	return slices.DeleteFunc(s.Processes(target), func(t scenario.Target) bool { return t.Kind() != scenario.Signer })
 }
 
 func steal(ctx context.Context, a *act) (effect, error) {

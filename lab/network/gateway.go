@@ -35,7 +35,7 @@ func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
 // answer thousands of round trips a second, so they get links only if the scenario will use them.
 func (w *wiring) isSparedLinks(server Member) bool {
 	return (server.Role == Gateway || server.Role == Database) && !slices.ContainsFunc(w.Scenario.Faults, func(f scenario.Fault) bool {
-		return (f.Do == scenario.Cut || f.Do == scenario.Slow) && (f.Hits(scenario.Gateway) || f.Hits(scenario.GatewayDB))
+		return (f.Do == scenario.Cut || f.Do == scenario.Slow) && f.HitsCompany()
 	})
 }
 

@@ -90,7 +90,7 @@ func (p *Plan) generateKeys() error {
 	}
 	if p.Scenario.HasGateway() {
 		p.Accounts[TreasuryKey], p.APIKey = scenario.Treasury, "trestle_"+rand.Text()
-		key := &keystore.Key{Id: uuid.New(), Address: scenario.Treasury, PrivateKey: scenario.TreasuryUser.Key()}
+		key := &keystore.Key{Id: uuid.New(), Address: scenario.Treasury, PrivateKey: p.Scenario.TreasuryUser().Key()}
 		encrypting.Go(func() error { return p.writeKey(TreasuryKey, key, password) })
 	}
 	return encrypting.Wait()

@@ -123,7 +123,7 @@ func (o Options) validate() error {
 			return err
 		}
 	}
-	return nil
+	return checkFeatures(o.Scenario)
 }
 
 // Load reads the plan of the network in dir. The error is ErrNoNetwork if there is none.

@@ -30,6 +30,8 @@ const (
 	Rotate  Verb = "rotate"
 	Restart Verb = "restart"
 	Flood   Verb = "flood"
+
+	Counterfeit Verb = "counterfeit"
 )
 
 // The ways in which a signer and a coordinator can lie.
@@ -56,6 +58,7 @@ type Fault struct {
 	Count       int      `toml:"count,omitempty"`  // of a flood's transfers in one block
 	Blocks      int      `toml:"blocks,omitempty"` // how many blocks are flooded; zero: one
 	Batch       int      `toml:"batch,omitempty"`  // of a flood's transfers in one call of the bridge; zero: a mixture
+	Amount      uint64   `toml:"amount,omitempty"` // that is counterfeited, in whole units
 }
 
 // DefaultPace is the share of what arrives that a dawdling coordinator delivers.
@@ -67,10 +70,10 @@ const FloodAmount = 1 * Unit
 // maxFloodBatch is where a larger batch would make a flood no cheaper.
 const maxFloodBatch = 512
 
-// Floods lists the faults that flood a ledger.
+// Floods lists the faults that flood one of the route's ledgers. A flood of Ashgrove is deposits to Brindle.
 func (s *Scenario) Floods(chain protocol.Side) []Fault {
 	return slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool {
-		return f.Do != Flood || !slices.Contains(f.Target, Target(chain.String()))
+		return f.Do != Flood || !slices.Contains(s.Sides(), chain) || !slices.Contains(f.Target, Target(s.LedgerName(chain)))
 	})
 }
 
@@ -100,7 +103,7 @@ type grammar struct {
 }
 
 var (
-	processKinds = []Kind{Signer, SignerNode, Operator, Coordinator, Monitor, MonitorNode, API, Gateway, GatewayDB, WholeLedger, Validator, Leader}
+	processKinds = []Kind{Signer, SignerNode, Operator, Coordinator, Monitor, MonitorNode, API, Filler, Gateway, GatewayDB, DatabaseMachine, DatabaseRole, WholeLedger, Validator, Leader}
 	nodeKinds    = []Kind{SignerNode, Operator, MonitorNode, Validator, Leader}
 
 	grammars = map[Verb]grammar{
@@ -119,26 +122,28 @@ var (
 		Steal:   {targets: []Kind{Signer, Operator}, noun: "signers"},
 		Restart: {targets: processKinds},
 		Rotate:  {targets: []Kind{Signer, Operator}, noun: "signers"},
+
+		Counterfeit: {targets: []Kind{WholeLedger}, noun: "a destination", needs: "amount"},
 	}
 )
 
-func (f Fault) validate() *keyError {
+func (f Fault) validate(s *Scenario) *keyError {
 	rules, known := grammars[f.Do]
 	if !known {
-		return badKey("do", "%q is not a verb: use kill, restart, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, flood, lie, steal or rotate", f.Do)
+		return badKey("do", "%q is not a verb: use kill, restart, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, flood, counterfeit, lie, steal or rotate", f.Do)
 	}
 	if err := f.validateExtras(rules); err != nil {
 		return err
 	}
 	if len(f.Target) == 0 {
-		return badKey("target", "is missing: %s", targetHelp)
+		return badKey("target", "is missing: %s", s.targetHelp())
 	}
 	for i, target := range f.Target {
 		kind := target.Kind()
 		switch {
-		case kind == Unknown:
-			return badKey("target", "%q is not a target: %s", target, targetHelp)
-		case !slices.Contains(rules.targets, kind):
+		case !s.has(target):
+			return badKey("target", "%q is not a target: %s", target, s.targetHelp())
+		case !slices.Contains(rules.targets, kind) || f.Do == Counterfeit && target.Chain() == protocol.Ashgrove:
 			return badKey("target", "%s acts on %s, not on %s", f.Do, rules.noun, target)
 		case slices.Contains(f.Target[:i], target):
 			return badKey("target", "%s is listed twice", target)
@@ -162,7 +167,7 @@ func (f Fault) validateExtras(rules grammar) *keyError {
 		{"delay", f.Delay.Duration != 0}, {"age", f.Age.Duration != 0}, {"behind", f.Behind.Duration != 0},
 		{"depth", f.Depth != 0}, {"drop_share", f.DropShare != 0}, {"mode", f.Mode != ""},
 		{"replace_with", f.ReplaceWith != nil}, {"catch_up", f.CatchUp}, {"pace", f.Pace != 0},
-		{"count", f.Count != 0}, {"blocks", f.Blocks != 0}, {"batch", f.Batch != 0},
+		{"count", f.Count != 0}, {"blocks", f.Blocks != 0}, {"batch", f.Batch != 0}, {"amount", f.Amount != 0},
 	}
 	for _, extra := range extras {
 		if extra.key == rules.needs && !extra.set {
@@ -176,8 +181,11 @@ func (f Fault) validateExtras(rules grammar) *keyError {
 }
 
 func (f Fault) validateValues() *keyError {
-	if (f.Do == Rotate || f.Do == Restart || f.Do == Flood) && f.For.Duration != 0 {
+	if (f.Do == Rotate || f.Do == Restart || f.Do == Flood || f.Do == Counterfeit) && f.For.Duration != 0 {
 		return badKey("for", "means nothing to %s, which is never undone: remove it", f.Do)
+	}
+	if f.Amount > maxWholeUnits {
+		return badKey("amount", "must be at most %d", uint64(maxWholeUnits))
 	}
 	if f.Depth < 0 || f.Depth > maxReorgDepth {
 		return badKey("depth", "must be at least 1 and at most %d", maxReorgDepth)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,13 +24,17 @@ func Load(path string) (*Scenario, error) {
 
 // Parse validates a scenario's text. Its errors name the file, the line and the key.
 func Parse(file string, text []byte) (*Scenario, error) {
-	// A fault's target is a name or a list, which only an untyped field can take.
+	// A fault's target is a name or a list, which only an untyped field can take. Only a pointer tells a missing block time from zero.
 	doc := struct {
 		Scenario
 		Faults []struct {
 			Fault
 			Target any `toml:"target"`
 		} `toml:"fault"`
+		Destinations []struct {
+			Destination
+			BlockTime *Duration `toml:"block_time"`
+		} `toml:"destination"`
 	}{Scenario: *Default()}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&doc); err != nil {
 		return nil, decodeError(file, err)
@@ -39,15 +44,33 @@ func Parse(file string, text []byte) (*Scenario, error) {
 		f.Fault.Target = targetList(f.Target)
 		s.Faults = append(s.Faults, f.Fault)
 	}
+	for _, d := range doc.Destinations {
+		usual := Default().Brindle
+		d.Destination.BlockTime = *cmp.Or(d.BlockTime, &usual.BlockTime)
+		if d.ReorgDepth == nil {
+			d.ReorgDepth = usual.ReorgDepth
+		}
+		if d.Confirmations == nil {
+			d.Confirmations = usual.Confirmations
+		}
+		s.Destinations = append(s.Destinations, d.Destination)
+	}
+	if len(s.Expect.Route) == 0 {
+		s.Expect.Route = nil
+	}
 	if s.Name == "" {
 		s.Name = strings.TrimSuffix(filepath.Base(file), ".toml")
 	}
-	amounts := DefaultAmounts()
-	for i := range s.Traffic {
-		if len(s.Traffic[i].Amounts) == 0 {
-			s.Traffic[i].Amounts = amounts
+	for _, route := range s.RouteNames() {
+		amounts := DefaultAmounts()
+		for i := range s.Traffic {
+			if phase := &s.Traffic[i]; phase.routeName() == route {
+				if len(phase.Amounts) == 0 {
+					phase.Amounts = amounts
+				}
+				amounts = phase.Amounts
+			}
 		}
-		amounts = s.Traffic[i].Amounts
 	}
 	if bad, ok := errors.AsType[*keyError](s.Validate()); ok {
 		return nil, fmt.Errorf("%s:%d: %w", file, lineOf(text, bad.path), bad)
@@ -119,7 +142,7 @@ func lineOf(text []byte, path string) int {
 			}
 			continue
 		}
-		if strings.HasPrefix(path, table) {
+		if strings.HasPrefix(path+".", table) {
 			line = here
 		}
 	}

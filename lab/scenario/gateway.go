@@ -17,7 +17,13 @@ const ViaGateway = "gateway"
 const (
 	PostgreSQL = "postgresql"
 	SQLite     = "sqlite"
+	Patroni    = "patroni"
 )
+
+// PatroniMachines is how many machines run PostgreSQL, Patroni and etcd.
+const PatroniMachines = 3
+
+const maxReplicas, maxAccounts = 16, 10_000
 
 const (
 	// largestInstant is the most that a payment asks to be paid at once.
@@ -26,20 +32,31 @@ const (
 	latestRepeat = time.Minute
 )
 
-// TreasuryUser is the company's account, whose key the gateway has.
-const TreasuryUser = User(math.MaxUint32)
+// Treasury is the address of the TreasuryUser of Brindle's route.
+var Treasury = Default().TreasuryUser().Address()
 
-// Treasury is the address of TreasuryUser.
-var Treasury = TreasuryUser.Address()
+// TreasuryUser is the company's account on the route, whose key the gateway has. Each route has its own, because each has
+// gateway processes of its own, and two owners of one key's nonces on Ashgrove would clash.
+func (s *Scenario) TreasuryUser() User { return User(math.MaxUint32 - uint32(s.route)) }
 
 // GatewaySettings describe the company's gateway.
 type GatewaySettings struct {
 	Float     uint64   `toml:"float,omitempty"`     // whole units
-	Database  string   `toml:"database,omitempty"`  // SQLite with one replica, or else PostgreSQL with two
+	Database  string   `toml:"database,omitempty"`  // empty is PostgreSQL
+	Replicas  int      `toml:"replicas,omitempty"`  // zero: two, or one on SQLite
+	Accounts  int      `toml:"accounts,omitempty"`  // zero: one
 	Retention Duration `toml:"retention,omitempty"` // zero leaves it to the gateway
 	// FollowEvents has the load read every event as it appears, for the checker to judge. It is off by default because it
 	// takes CPU from a measured run. Turn it on to test faults (journal/gateway-power-cuts.md).
 	FollowEvents bool `toml:"follow_events,omitempty"`
+}
+
+// ReplicaCount is how many replicas the company runs.
+func (g GatewaySettings) ReplicaCount() int {
+	if g.Database == SQLite {
+		return 1
+	}
+	return cmp.Or(g.Replicas, 2)
 }
 
 // APISettings describe both replicas of the status API.
@@ -51,19 +68,21 @@ type APISettings struct {
 func (s *Scenario) HasGateway() bool {
 	return s.Gateway != GatewaySettings{} ||
 		slices.ContainsFunc(s.Traffic, func(p Phase) bool { return p.Via == ViaGateway }) ||
-		slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Hits(Gateway) || f.Hits(GatewayDB) })
+		slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.HitsCompany() })
 }
 
-// Hits tells whether one of the fault's targets is of a kind.
-func (f Fault) Hits(kind Kind) bool {
-	return slices.ContainsFunc(f.Target, func(t Target) bool { return t.Kind() == kind })
+// HitsCompany tells whether one of the fault's targets is a gateway, or a part of their database.
+func (f Fault) HitsCompany() bool {
+	return slices.ContainsFunc(f.Target, func(t Target) bool {
+		return slices.Contains([]Kind{Gateway, GatewayDB, DatabaseMachine, DatabaseRole}, t.Kind())
+	})
 }
 
 // Request is how a transfer is asked of the gateway. It is zero for one that is sent straight to a ledger.
 type Request struct {
 	ViaGateway  bool
 	Instant     bool
-	Repeated    bool // a copy goes to the other replica, RepeatAfter later
+	Repeated    bool // a copy goes to another replica, RepeatAfter later
 	RepeatAfter time.Duration
 	Number      uint64 // of a burn, in its owner's window; from 1
 }
@@ -76,7 +95,7 @@ func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *r
 		d.RepeatAfter = time.Duration(max(0, delay) * float64(min(latestRepeat, s.Duration.Duration)))
 	}
 	if chain == protocol.Ashgrove {
-		d.Sender, d.Instant = TreasuryUser, d.Amount <= largestInstant && instant < p.InstantShare
+		d.Sender, d.Instant = s.TreasuryUser(), d.Amount <= largestInstant && instant < p.InstantShare
 		return
 	}
 	numbers[d.Sender]++
@@ -87,8 +106,14 @@ func (g GatewaySettings) validate() *keyError {
 	switch {
 	case g.Float > maxWholeUnits:
 		return badKey("float", "must be at most %d", uint64(maxWholeUnits))
-	case g.Database != "" && g.Database != PostgreSQL && g.Database != SQLite:
-		return badKey("database", "must be %q or %q", PostgreSQL, SQLite)
+	case g.Database != "" && g.Database != PostgreSQL && g.Database != SQLite && g.Database != Patroni:
+		return badKey("database", "must be %q, %q or %q", PostgreSQL, SQLite, Patroni)
+	case g.Replicas < 0 || g.Replicas > maxReplicas:
+		return badKey("replicas", "must be from 1 to %d", maxReplicas)
+	case g.Replicas > 1 && g.Database == SQLite:
+		return badKey("replicas", "must be 1 on SQLite, whose file only one process can use")
+	case g.Accounts < 0 || g.Accounts > maxAccounts:
+		return badKey("accounts", "must be from 1 to %d", maxAccounts)
 	}
 	return nil
 }

@@ -5,8 +5,6 @@ package scenario
 import (
 	"fmt"
 	"time"
-
-	"trestle.example/trestle/protocol"
 )
 
 // Unit is one dollar in the tokens' base units. Scenario files count whole
@@ -21,23 +19,37 @@ const USDC = "usdc"
 
 // Scenario is one scenario file, with its defaults filled in.
 type Scenario struct {
-	Name      string          `toml:"name"`
-	Seed      int64           `toml:"seed"`
-	Duration  Duration        `toml:"duration"`
-	Drain     Duration        `toml:"drain"`
-	Dollar    string          `toml:"dollar,omitempty"` // Ashgrove's token: USDC, or else the stand-in
-	Ashgrove  ChainSettings   `toml:"ashgrove"`
-	Brindle   ChainSettings   `toml:"brindle"`
-	Caps      Caps            `toml:"caps,omitempty"`
-	Providers Providers       `toml:"providers,omitempty"`
-	KMS       KMS             `toml:"kms,omitempty"`
-	Users     Users           `toml:"users"`
-	Gateway   GatewaySettings `toml:"gateway,omitempty"`
-	API       APISettings     `toml:"api,omitempty"`
-	Traffic   []Phase         `toml:"traffic,omitempty"`
-	Faults    []Fault         `toml:"fault,omitempty"`
-	Expect    Expect          `toml:"expect,omitempty"`
+	Name     string        `toml:"name"`
+	Seed     int64         `toml:"seed"`
+	Duration Duration      `toml:"duration"`
+	Drain    Duration      `toml:"drain"`
+	Dollar   string        `toml:"dollar,omitempty"` // Ashgrove's token: USDC, or else the stand-in
+	Ashgrove ChainSettings `toml:"ashgrove"`
+	Brindle  ChainSettings `toml:"brindle"`
+	// Destinations are the further routes. Brindle's is always the first.
+	Destinations []Destination   `toml:"destination,omitempty"`
+	Caps         Caps            `toml:"caps,omitempty"`
+	Providers    Providers       `toml:"providers,omitempty"`
+	KMS          KMS             `toml:"kms,omitempty"`
+	Users        Users           `toml:"users"`
+	Gateway      GatewaySettings `toml:"gateway,omitempty"`
+	Fillers      Fillers         `toml:"fillers,omitempty"`
+	API          APISettings     `toml:"api,omitempty"`
+	Traffic      []Phase         `toml:"traffic,omitempty"`
+	Faults       []Fault         `toml:"fault,omitempty"`
+	Expect       Expect          `toml:"expect,omitempty"`
+
+	route int // whose view this is; see On
 }
+
+// The forks whose rules a ledger can have.
+const (
+	Osaka     = "osaka"
+	Amsterdam = "amsterdam"
+)
+
+// EthereumTxGas is the most gas of a transaction under Osaka, and the most execution gas under Amsterdam.
+const EthereumTxGas = 1 << 24
 
 // ChainSettings sets one ledger's pace and how unsettled it is.
 type ChainSettings struct {
@@ -50,7 +62,17 @@ type ChainSettings struct {
 	MaxTxKiB      uint64   `toml:"max_tx_kib,omitempty"` // zero leaves it to the network
 	// DropAdmin lets a reorg drop the admin's and the guardian's transactions, as it does the users'.
 	DropAdmin bool `toml:"drop_admin,omitempty"`
+
+	Fork   string   `toml:"fork,omitempty"`    // empty is Osaka
+	ForkAt Duration `toml:"fork_at,omitempty"` // the ledger has Osaka's rules until then
+
+	// These two are for destinations.
+	OneUpdate *bool `toml:"one_update,omitempty"` // nil is true
+	Users     int   `toml:"users,omitempty"`      // the route has the first so many users; zero is all
 }
+
+// TakesOneUpdate tells whether a destination's Minter takes one delivery a block, and not any number.
+func (l ChainSettings) TakesOneUpdate() bool { return l.OneUpdate == nil || *l.OneUpdate }
 
 // Caps are in whole units. Zero leaves a cap at the network's default.
 type Caps struct {
@@ -92,22 +114,27 @@ type Users struct {
 	BlockedPartners int `toml:"blocked_partners,omitempty"`
 }
 
-// Phase is steady traffic from At until the next phase begins.
+// Phase is steady traffic from At until its route's next phase begins.
 type Phase struct {
+	Route        string   `toml:"route,omitempty"` // empty is Brindle's
 	At           Duration `toml:"at"`
 	Deposits     float64  `toml:"deposits"` // a second
 	Burns        float64  `toml:"burns"`
 	StuckShare   float64  `toml:"stuck_share,omitempty"`
 	BlockedShare float64  `toml:"blocked_share,omitempty"`
-	NewShare     float64  `toml:"new_share,omitempty"` // of deposits, each to an address that has never held the token
+	NewShare     float64  `toml:"new_share,omitempty"`  // of deposits, each to an address that has never held the token
+	FastShare    float64  `toml:"fast_share,omitempty"` // of the deposits of up to 1,000 that are not instant
 	Amounts      []Band   `toml:"amounts,inline"`
+	// Onward is further burns a second, whose money goes on to the route OnwardTo.
+	Onward   float64 `toml:"onward,omitempty"`
+	OnwardTo string  `toml:"onward_to,omitempty"`
 	// The apps send these transfers, many to a transaction.
 	BatchDeposits bool `toml:"batch_deposits,omitempty"`
 	BatchBurns    bool `toml:"batch_burns,omitempty"`
 	// Via is ViaGateway or empty. The shares below need it.
 	Via          string  `toml:"via,omitempty"`
 	InstantShare float64 `toml:"instant_share,omitempty"` // of the deposits of up to 1,000
-	RetryShare   float64 `toml:"retry_share,omitempty"`   // of requests, which are also sent to the other replica
+	RetryShare   float64 `toml:"retry_share,omitempty"`   // of requests, which are also sent to another replica
 }
 
 // Band is a range of whole amounts, drawn log-uniformly.
@@ -127,6 +154,15 @@ type Expect struct {
 	// AcceptP99 and InstantP99 run from when a request to the gateway was due, to its acknowledgement and to its credit.
 	AcceptP99  *Duration `toml:"accept_p99,omitempty"`
 	InstantP99 *Duration `toml:"instant_p99,omitempty"`
+	AcceptMax  *Duration `toml:"accept_max,omitempty"`
+	// ToBlockP99 runs from a request's acknowledgement to its first block.
+	ToBlockP99 *Duration `toml:"to_block_p99,omitempty"`
+	// WebhookP99 runs from the block that makes a payment's end final until its account's webhook has the event.
+	WebhookP99 *Duration `toml:"webhook_p99,omitempty"`
+	// FastP99 runs from when a fast deposit was due until its recipient is first credited.
+	FastP99 *Duration `toml:"fast_p99,omitempty"`
+	// FillerLoss limits what any one filler paid and was never repaid, in whole units.
+	FillerLoss *uint64 `toml:"filler_loss,omitempty"`
 	// WorstMinuteP99 limits mints and releases in each minute of the run.
 	WorstMinuteP99 *Duration `toml:"worst_minute_p99,omitempty"`
 	// LaneP99 limits mints and releases in each lane. Lane 2 has too few transfers to show in the p99 of all.
@@ -137,6 +173,8 @@ type Expect struct {
 	ClearedBy *Duration `toml:"cleared_by,omitempty"`
 	Paused    *bool     `toml:"paused,omitempty"`
 	Drained   *bool     `toml:"drained,omitempty"`
+	// Route replaces all of the above for the routes that it names.
+	Route map[string]Expect `toml:"route,omitempty"`
 }
 
 // Default is the scenario that a file's keys are laid over. It lacks a duration.
@@ -152,11 +190,6 @@ func Default() *Scenario {
 // DefaultAmounts is a remittance app's mix, for a first phase that names no amounts.
 func DefaultAmounts() []Band {
 	return []Band{{0.950, 10, 1_000}, {0.049, 1_000, 25_000}, {0.001, 25_000, 250_000}}
-}
-
-// Ledger returns one ledger's settings.
-func (s *Scenario) Ledger(c protocol.Side) ChainSettings {
-	return [...]ChainSettings{s.Ashgrove, s.Brindle}[c]
 }
 
 // Duration is a time.Duration that files spell as Go does, such as "1m30s".

@@ -192,7 +192,7 @@ func TestTargets(t *testing.T) {
 		"brindle":         {"brindle/validator-1", "brindle/validator-2", "brindle/validator-3"},
 		"ashgrove/leader": {"ashgrove/leader"},
 	} {
-		if got := target.Processes(); !reflect.DeepEqual(got, want) {
+		if got := Default().Processes(target); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s expands to %v, want %v", target, got, want)
 		}
 	}
@@ -202,6 +202,7 @@ func TestTargets(t *testing.T) {
 // parses is written back as the same scenario.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(everyKey))
+	f.Add([]byte(routed))
 	shipped, _ := filepath.Glob("../scenarios/*.toml")
 	inFolders, _ := filepath.Glob("../scenarios/*/*.toml")
 	for _, path := range append(shipped, inFolders...) {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -11,9 +12,6 @@ import (
 
 	"trestle.example/trestle/protocol"
 )
-
-// fundAllBalance is what fund_all gives every user on each ledger, besides what it will send.
-const fundAllBalance = 100 * Unit
 
 // Transfer is one deposit or burn that a user will send.
 type Transfer struct {
@@ -28,33 +26,28 @@ type Transfer struct {
 	Request
 }
 
-// Schedule is all that a scenario's users will send. It is a pure function of the scenario.
+// Schedule is all that the users of one route will send. It is a pure function of the scenario.
 type Schedule struct {
-	Scenario *Scenario
+	Scenario *Scenario // as the route sees it
 	// Transfers holds the deposits (at Ashgrove) and the burns (at Brindle), in order of time.
 	// The transfers of a batch are adjacent.
 	Transfers [2][]Transfer
 
-	everyone []common.Address // with fund_all only
+	routes   []*Schedule
+	everyone []common.Address // with fund_all only, in the order of their indexes
 }
 
-// Opening is what genesis must put on one ledger. The Escrow must hold Brindle's Supply.
-type Opening struct {
-	Balances map[common.Address]uint64 // token balances in base units
-	Supply   uint64                    // their sum
-	Senders  []common.Address          // these send transactions, and so need coin for gas
-	Refused  []common.Address
-}
-
-// Schedule draws every transfer from the seed.
+// Schedule draws every transfer of every route from the seed, and returns this route's.
 func (s *Scenario) Schedule() *Schedule {
-	schedule := &Schedule{Scenario: s}
-	var drafts [2][]draft
+	views := s.Routes()
+	drafts := make([][2][]draft, len(views))
 	wanted := map[User]int{}
-	for _, chain := range protocol.Sides {
-		drafts[chain] = s.intoTransactions(chain, s.draw(chain))
-		for _, d := range drafts[chain] {
-			wanted[d.Sender], wanted[d.recipient] = 0, 0
+	for route, view := range views {
+		for _, chain := range protocol.Sides {
+			drafts[route][chain] = view.intoTransactions(chain, view.draw(chain))
+			for _, d := range drafts[route][chain] {
+				wanted[d.Sender], wanted[d.recipient] = 0, 0
+			}
 		}
 	}
 	if s.Users.FundAll {
@@ -66,24 +59,60 @@ func (s *Scenario) Schedule() *Schedule {
 	for i, user := range users {
 		wanted[user] = i
 	}
-	addresses := addressesOf(users)
-	if s.Users.FundAll {
-		schedule.everyone = slices.DeleteFunc(slices.Clone(addresses), func(a common.Address) bool { return a == Treasury })
-	}
-	for _, chain := range protocol.Sides {
-		refused := Refused(chain.Other())
-		schedule.Transfers[chain] = slices.Grow(schedule.Transfers[chain], len(drafts[chain]))
-		for i, d := range drafts[chain] {
-			d.From, d.To = addresses[wanted[d.Sender]], addresses[wanted[d.recipient]]
-			if d.ToRefused {
-				d.To = refused[d.recipient%refusedCount]
-			} else if d.toNewcomer {
-				d.To = newcomer(i)
-			}
-			schedule.Transfers[chain] = append(schedule.Transfers[chain], d.Transfer)
+	addresses, routes := addressesOf(users), make([]*Schedule, len(views))
+	for route, view := range views {
+		routes[route] = &Schedule{Scenario: view, routes: routes}
+		if treasuries, _ := slices.BinarySearch(users, views[len(views)-1].TreasuryUser()); s.Users.FundAll {
+			routes[route].everyone = addresses[:treasuries]
+		}
+		for _, chain := range protocol.Sides {
+			routes[route].Transfers[chain] = address(drafts[route][chain], chain, func(u User) common.Address { return addresses[wanted[u]] })
 		}
 	}
-	return schedule
+	shareNonces(routes)
+	return routes[s.route]
+}
+
+// Routes returns every route's schedule, with Brindle's first.
+func (s *Schedule) Routes() []*Schedule {
+	if s.routes == nil {
+		return []*Schedule{s}
+	}
+	return s.routes
+}
+
+func address(drafts []draft, chain protocol.Side, of func(User) common.Address) []Transfer {
+	transfers, refused := make([]Transfer, len(drafts)), Refused(chain.Other())
+	for i, d := range drafts {
+		d.From, d.To = of(d.Sender), of(d.recipient)
+		if d.ToRefused {
+			d.To = refused[d.recipient%refusedCount]
+		} else if d.toNewcomer {
+			d.To = newcomer(i)
+		}
+		transfers[i] = d.Transfer
+	}
+	return transfers
+}
+
+// shareNonces numbers each sender's transactions on Ashgrove across all routes, in order of time.
+func shareNonces(routes []*Schedule) {
+	var deposits []*Transfer
+	for _, route := range routes {
+		for i := range route.Transfers[protocol.Ashgrove] {
+			if t := &route.Transfers[protocol.Ashgrove][i]; !t.ViaGateway {
+				deposits = append(deposits, t)
+			}
+		}
+	}
+	slices.SortStableFunc(deposits, func(a, b *Transfer) int { return cmp.Compare(a.At, b.At) })
+	sent := map[User]uint64{}
+	for _, t := range deposits {
+		if t.Nth == 0 {
+			sent[t.Sender]++
+		}
+		t.Nonce = sent[t.Sender] - 1
+	}
 }
 
 // draft is a transfer that has no addresses yet.
@@ -96,28 +125,29 @@ type draft struct {
 // draw makes one ledger's transfers, in order of arrival. Each ledger has its
 // own random stream, so that changing the burns leaves the deposits as they were.
 func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
-	random := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)))
+	random := s.stream(chain, 0)
 	// Apps, partners, newcomers and requests are drawn from other streams, so that they leave a seed's amounts and arrivals as they were.
-	companies := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+2))
-	newcomers := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+4))
-	requests, numbers := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+6)), map[User]uint64{}
+	companies := s.stream(chain, 1)
+	newcomers := s.stream(chain, 2)
+	requests, numbers := s.stream(chain, 3), map[User]uint64{}
+	users := s.population()
 	for i, phase := range s.Traffic {
 		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
 		if chain == protocol.Brindle {
 			rate, refusedShare, batched = phase.Burns, phase.BlockedShare, phase.BatchBurns
 		}
-		if rate == 0 {
+		if rate == 0 || phase.routeName() != s.RouteName() {
 			continue
 		}
 		end := s.phaseEnd(i).Seconds()
 		for at := phase.At.Seconds() + random.ExpFloat64()/rate; at < end; at += random.ExpFloat64() / rate {
 			d := draft{Transfer{
-				Sender:    s.Users.draw(random),
+				Sender:    users.draw(random),
 				At:        time.Duration(at * float64(time.Second)),
 				Amount:    drawAmount(random, phase.Amounts) * Unit,
 				Batched:   batched,
 				ToRefused: random.Float64() < refusedShare,
-			}, s.Users.draw(random), chain == protocol.Ashgrove && newcomers.Float64() < phase.NewShare}
+			}, users.draw(random), chain == protocol.Ashgrove && newcomers.Float64() < phase.NewShare}
 			if batched {
 				d.Sender = User(s.Users.Count + companies.IntN(s.Users.Apps))
 			}
@@ -134,10 +164,15 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 	return drafts
 }
 
-// PhaseAt returns the traffic at a moment of the run, which is none before the first phase and after the last.
+// stream returns one of the random streams of one of the route's ledgers. No other ledger, and no other route, draws from it.
+func (s *Scenario) stream(chain protocol.Side, purpose uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(s.Seed), uint64(s.route)<<32+2*purpose+uint64(chain)))
+}
+
+// PhaseAt returns the route's traffic at a moment of the run, which is none before the first phase and after the last.
 func (s *Scenario) PhaseAt(at time.Duration) Phase {
 	for i, phase := range s.Traffic {
-		if phase.At.Duration <= at && at < s.phaseEnd(i) {
+		if phase.routeName() == s.RouteName() && phase.At.Duration <= at && at < s.phaseEnd(i) {
 			return phase
 		}
 	}
@@ -145,8 +180,10 @@ func (s *Scenario) PhaseAt(at time.Duration) Phase {
 }
 
 func (s *Scenario) phaseEnd(i int) time.Duration {
-	if i+1 < len(s.Traffic) {
-		return min(s.Traffic[i+1].At.Duration, s.Duration.Duration)
+	for _, next := range s.Traffic[i+1:] {
+		if next.routeName() == s.Traffic[i].routeName() {
+			return min(next.At.Duration, s.Duration.Duration)
+		}
 	}
 	return s.Duration.Duration
 }
@@ -172,34 +209,4 @@ func drawAmount(random *rand.Rand, bands []Band) uint64 {
 	}
 	amount := float64(band.Min) * math.Pow(float64(band.Max)/float64(band.Min), random.Float64())
 	return min(max(uint64(math.Round(amount)), band.Min), band.Max)
-}
-
-// Opening works out one ledger's genesis: each sender has what it will send.
-func (s *Schedule) Opening(chain protocol.Side) Opening {
-	opening := Opening{Balances: map[common.Address]uint64{}, Refused: Refused(chain)}
-	give := func(to common.Address, amount uint64) {
-		opening.Balances[to] += amount
-		opening.Supply += amount
-	}
-	for _, t := range s.Transfers[chain] {
-		give(t.From, t.Amount)
-		if t.Nonce == 0 && t.Nth == 0 && !t.ViaGateway {
-			opening.Senders = append(opening.Senders, t.From)
-		}
-	}
-	for _, user := range s.everyone {
-		give(user, fundAllBalance)
-	}
-	if s.Scenario.HasGateway() {
-		// On Ashgrove, the float's worth lets refills run ahead of the instant payments that they replace.
-		give(Treasury, s.Scenario.Gateway.Float*Unit)
-		opening.Senders = append(opening.Senders, Treasury)
-	}
-	if flooded := s.Scenario.Flooded(chain); flooded > 0 {
-		give(Flooder, uint64(flooded)*FloodAmount)
-	}
-	if idle := s.Scenario.Users.IdleSupply; chain == protocol.Brindle && idle > 0 {
-		give(IdleHolder, idle*Unit)
-	}
-	return opening
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,82 +18,126 @@ type Kind int
 
 // The kinds of target.
 const (
-	Unknown     Kind = iota
-	Signer           // signer-N
-	SignerNode       // signer-N/CHAIN
-	Operator         // operator-N: a signer and its two nodes
-	Coordinator      // coordinator-N
-	Monitor          // monitor
-	MonitorNode      // monitor/CHAIN
-	API              // api-N
-	Gateway          // gateway-N
-	GatewayDB        // gateway-db
-	WholeLedger      // CHAIN
-	Validator        // CHAIN/validator-N
-	Leader           // CHAIN/leader: whichever validator makes blocks when the fault begins
+	Unknown         Kind = iota
+	Signer               // signer-N
+	SignerNode           // signer-N/LEDGER
+	Operator             // operator-N: a signer and its nodes
+	Coordinator          // coordinator-N
+	Monitor              // monitor
+	MonitorNode          // monitor/LEDGER
+	API                  // api-N
+	Filler               // filler-N
+	Gateway              // gateway-N
+	GatewayDB            // gateway-db: under Patroni, all of its machines
+	DatabaseMachine      // gateway-db-N
+	DatabaseRole         // gateway-db/primary or gateway-db/standby: whichever machine is that when the fault begins
+	Validator            // LEDGER/validator-N
+	Leader               // LEDGER/leader: whichever validator makes blocks when the fault begins
+	WholeLedger          // LEDGER
+)
+
+// The targets of the kind DatabaseRole.
+const (
+	Primary Target = "gateway-db/primary"
+	Standby Target = "gateway-db/standby"
 )
 
 const validatorsPerLedger = 3
 
-var spellings = map[Kind]*regexp.Regexp{
-	Signer:      regexp.MustCompile(`^signer-[1-5]$`),
-	SignerNode:  regexp.MustCompile(`^signer-[1-5]/(ashgrove|brindle)$`),
-	Operator:    regexp.MustCompile(`^operator-[1-5]$`),
-	Coordinator: regexp.MustCompile(`^coordinator-[12]$`),
-	Monitor:     regexp.MustCompile(`^monitor$`),
-	MonitorNode: regexp.MustCompile(`^monitor/(ashgrove|brindle)$`),
-	API:         regexp.MustCompile(`^api-[12]$`),
-	Gateway:     regexp.MustCompile(`^gateway-[12]$`),
-	GatewayDB:   regexp.MustCompile(`^gateway-db$`),
-	WholeLedger: regexp.MustCompile(`^(ashgrove|brindle)$`),
-	Validator:   regexp.MustCompile(`^(ashgrove|brindle)/validator-[1-3]$`),
-	Leader:      regexp.MustCompile(`^(ashgrove|brindle)/leader$`),
+// spellings are tried in order, since a ledger may have nearly any name.
+var spellings = [...]*regexp.Regexp{
+	Signer:          spelling(`signer-N`),
+	SignerNode:      spelling(`signer-N/LEDGER`),
+	Operator:        spelling(`operator-N`),
+	Coordinator:     spelling(`coordinator-N`),
+	Monitor:         spelling(`monitor`),
+	MonitorNode:     spelling(`monitor/LEDGER`),
+	API:             spelling(`api-N`),
+	Filler:          spelling(`filler-N`),
+	Gateway:         spelling(`gateway-N`),
+	GatewayDB:       spelling(`gateway-db`),
+	DatabaseMachine: spelling(`gateway-db-N`),
+	DatabaseRole:    spelling(`gateway-db/(?:primary|standby)`),
+	Validator:       spelling(`LEDGER/validator-N`),
+	Leader:          spelling(`LEDGER/leader`),
+	WholeLedger:     spelling(`LEDGER`),
 }
 
-const targetHelp = "use signer-N or operator-N (1 to 5), coordinator-N, api-N or gateway-N (1 or 2), gateway-db, monitor, " +
-	"signer-N/LEDGER, monitor/LEDGER, LEDGER, LEDGER/validator-N (1 to 3) or LEDGER/leader, " +
-	"where LEDGER is ashgrove or brindle"
+func spelling(form string) *regexp.Regexp {
+	return regexp.MustCompile("^" + strings.NewReplacer("N", `(?P<n>[1-9][0-9]?)`, "LEDGER", `(?P<ledger>`+namePattern+`)`).Replace(form) + "$")
+}
 
-// Kind is Unknown if the target is misspelt.
+// Kind is Unknown if the target has no known form. Only its scenario can tell whether it exists.
 func (t Target) Kind() Kind {
-	for kind, spelling := range spellings {
-		if spelling.MatchString(string(t)) {
-			return kind
-		}
+	return Kind(1 + slices.IndexFunc(spellings[1:], func(form *regexp.Regexp) bool { return form.MatchString(string(t)) }))
+}
+
+func (t Target) part(name string) string {
+	if form := spellings[t.Kind()]; form != nil && form.SubexpIndex(name) > 0 {
+		return form.FindStringSubmatch(string(t))[form.SubexpIndex(name)]
 	}
-	return Unknown
+	return ""
 }
 
 // Index is the N in the target's name, counted from 1, or 0 if it has none.
 func (t Target) Index() int {
-	_, rest, _ := strings.Cut(string(t), "-")
-	digits, _, _ := strings.Cut(rest, "/")
-	n, _ := strconv.Atoi(digits) // no digits give 0
+	n, _ := strconv.Atoi(t.part("n")) // no digits give 0
 	return n
 }
 
-// Chain is the ledger in the target's name. It means nothing for a kind without one.
+// Ledger is the ledger in the target's name, or empty if it has none.
+func (t Target) Ledger() string { return t.part("ledger") }
+
+// Chain is the side that the target's ledger is on. It means nothing for a kind without one.
 func (t Target) Chain() protocol.Side {
-	if strings.Contains(string(t), protocol.Brindle.String()) {
-		return protocol.Brindle
+	if t.Ledger() == protocol.Ashgrove.String() {
+		return protocol.Ashgrove
 	}
-	return protocol.Ashgrove
+	return protocol.Brindle
 }
 
-// Processes expands an operator to its three processes and a whole ledger to
-// its validators. Any other target, a leader included, stands for itself.
-func (t Target) Processes() []Target {
-	switch t.Kind() {
-	case Operator:
-		signer := Target(fmt.Sprintf("signer-%d", t.Index()))
-		return []Target{signer, signer + "/ashgrove", signer + "/brindle"}
-	case WholeLedger:
-		validators := make([]Target, validatorsPerLedger)
-		for i := range validators {
-			validators[i] = Target(fmt.Sprintf("%s/validator-%d", t, i+1))
+// Processes expands an operator to its signer and nodes, a whole ledger to its validators, and a replicated database to
+// its machines. Any other target, a leader included, stands for itself.
+func (s *Scenario) Processes(t Target) (all []Target) {
+	numbered := func(format string, count int) {
+		for n := 1; n <= count; n++ {
+			all = append(all, t+Target(fmt.Sprintf(format, n)))
 		}
-		return validators
-	default:
-		return []Target{t}
 	}
+	switch kind := t.Kind(); {
+	case kind == Operator:
+		all = []Target{Target(fmt.Sprintf("signer-%d", t.Index()))}
+		for _, ledger := range s.LedgerNames() {
+			all = append(all, all[0]+"/"+Target(ledger))
+		}
+	case kind == WholeLedger:
+		numbered("/validator-%d", validatorsPerLedger)
+	case kind == GatewayDB && s.Gateway.Database == Patroni:
+		numbered("-%d", PatroniMachines)
+	default:
+		all = []Target{t}
+	}
+	return all
+}
+
+// has tells whether the scenario's full network has the target.
+func (s *Scenario) has(t Target) bool {
+	most := map[Kind]int{
+		Signer: 5, SignerNode: 5, Operator: 5, Coordinator: 2, API: 2, Validator: validatorsPerLedger,
+		Filler: s.Fillers.Count, Gateway: s.Gateway.ReplicaCount(), DatabaseMachine: PatroniMachines,
+	}
+	switch kind := t.Kind(); {
+	case kind == Unknown || t.Index() > most[kind]:
+		return false
+	case kind == DatabaseMachine || kind == DatabaseRole:
+		return s.Gateway.Database == Patroni
+	}
+	return t.Ledger() == "" || slices.Contains(s.LedgerNames(), t.Ledger())
+}
+
+func (s *Scenario) targetHelp() string {
+	return "use signer-N or operator-N (1 to 5), coordinator-N or api-N (1 or 2), monitor, gateway-N (up to gateway.replicas), " +
+		"filler-N (up to fillers.count), gateway-db, signer-N/LEDGER, monitor/LEDGER, LEDGER, LEDGER/validator-N (1 to 3) or LEDGER/leader, " +
+		"where LEDGER is one of " + strings.Join(s.LedgerNames(), ", ") + `. With database = "patroni" there are also ` +
+		"gateway-db-N (1 to 3), gateway-db/primary and gateway-db/standby"
 }

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"trestle.example/trestle/protocol"
 )
 
 // Bounds that keep a mistyped file from exhausting memory or overflowing a sum.
@@ -42,11 +40,6 @@ func (s *Scenario) Validate() error {
 	if s.Dollar != "" && s.Dollar != USDC {
 		return badKey("dollar", "must be %q, or left out for the stand-in", USDC)
 	}
-	for _, chain := range protocol.Sides {
-		if err := s.Ledger(chain).validate(); err != nil {
-			return err.within("%s", chain)
-		}
-	}
 	if err := s.Caps.validate(); err != nil {
 		return err.within("caps")
 	}
@@ -59,9 +52,15 @@ func (s *Scenario) Validate() error {
 	if err := s.Gateway.validate(); err != nil {
 		return err.within("gateway")
 	}
-	transfers := 0.0
+	if err := s.Fillers.validate(); err != nil {
+		return err.within("fillers")
+	}
+	if err := s.validateRoutes(); err != nil {
+		return err
+	}
+	transfers, began := 0.0, map[string]time.Duration{}
 	for i, phase := range s.Traffic {
-		if err := cmp.Or(phase.validate(), phase.validateVia()); err != nil {
+		if err := cmp.Or(s.checkRoute("route", phase.routeName()), s.validateOnward(phase), phase.validate(), phase.validateVia()); err != nil {
 			return err.within("traffic[%d]", i)
 		}
 		if (phase.BatchDeposits || phase.BatchBurns) && s.Users.Apps == 0 {
@@ -70,16 +69,17 @@ func (s *Scenario) Validate() error {
 		if phase.InstantShare > 0 && s.Gateway.Float == 0 {
 			return badKey("instant_share", "needs a float under [gateway] to be paid from").within("traffic[%d]", i)
 		}
-		if i > 0 && phase.At.Duration <= s.Traffic[i-1].At.Duration {
-			return badKey("at", "must be later than the phase before it").within("traffic[%d]", i)
+		if before, found := began[phase.routeName()]; found && phase.At.Duration <= before {
+			return badKey("at", "must be later than its route's phase before it").within("traffic[%d]", i)
 		}
-		transfers += (phase.Deposits + phase.Burns) * max(0, s.phaseEnd(i)-phase.At.Duration).Seconds()
+		began[phase.routeName()] = phase.At.Duration
+		transfers += (phase.Deposits + phase.Burns + phase.Onward) * max(0, s.phaseEnd(i)-phase.At.Duration).Seconds()
 	}
 	if transfers > maxTransfers {
 		return badKey("duration", "the traffic comes to %.0f transfers, and a run holds at most %d", transfers, maxTransfers)
 	}
 	for i, fault := range s.Faults {
-		if err := fault.validate(); err != nil {
+		if err := fault.validate(s); err != nil {
 			return err.within("fault[%d]", i)
 		}
 		if s.HasKMS() && (fault.Do == Lie || fault.Do == Rotate) {
@@ -111,6 +111,12 @@ func (l ChainSettings) validate() *keyError {
 		return badKey("max_tx_gas", "must be at least %d", minGas)
 	case l.MaxTxKiB != 0 && (l.MaxTxKiB < minTxKiB || l.MaxTxKiB > maxTxKiB):
 		return badKey("max_tx_kib", "must be from %d to %d", minTxKiB, maxTxKiB)
+	case l.Fork != "" && l.Fork != Osaka && l.Fork != Amsterdam:
+		return badKey("fork", "must be %q or %q", Osaka, Amsterdam)
+	case l.ForkAt.Duration != 0 && l.Fork != Amsterdam:
+		return badKey("fork_at", "needs fork = %q, since a ledger begins with Osaka's rules", Amsterdam)
+	case l.Fork == Amsterdam && l.MaxTxGas != 0 && l.MaxTxGas != EthereumTxGas:
+		return badKey("max_tx_gas", "must be %d or left out, because Amsterdam's rules fix a transaction's execution gas at that", EthereumTxGas)
 	}
 	return nil
 }
@@ -174,10 +180,11 @@ func (p Phase) validate() *keyError {
 		total += band.Share
 	}
 	// Thirds written as 0.33 should do.
-	if p.Deposits+p.Burns > 0 && math.Abs(total-1) > 0.02 {
+	if p.Deposits+p.Burns+p.Onward > 0 && math.Abs(total-1) > 0.02 {
 		return badKey("amounts", "the shares add up to %g, not 1", total)
 	}
-	return cmp.Or(checkShare("stuck_share", p.StuckShare), checkShare("blocked_share", p.BlockedShare), checkShare("new_share", p.NewShare))
+	return cmp.Or(checkShare("stuck_share", p.StuckShare), checkShare("blocked_share", p.BlockedShare), checkShare("new_share", p.NewShare),
+		checkShare("fast_share", p.FastShare))
 }
 
 func checkShare(key string, share float64) *keyError {

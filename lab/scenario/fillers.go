@@ -1,0 +1,40 @@
+package scenario
+
+import "cmp"
+
+const (
+	maxFillers    = 16
+	defaultFeeBPS = 5
+	wholeBPS      = 10_000
+)
+
+// Fillers pay a fast deposit's recipient from their own tokens, before the deposit is final. Amounts are in whole units.
+type Fillers struct {
+	Count     int    `toml:"count,omitempty"`
+	Inventory uint64 `toml:"inventory,omitempty"` // of each, on each route
+	// FeeBPS is what a fast deposit offers, in hundredths of a percent. Nil is the default, and zero is no fee.
+	FeeBPS        *uint64 `toml:"fee_bps,omitempty"`
+	Confirmations *uint64 `toml:"confirmations,omitempty"` // nil: one
+	MaxAtRisk     uint64  `toml:"max_at_risk,omitempty"`   // zero: the inventory
+}
+
+// Fee is what a fast deposit of an amount offers. Both are in base units.
+func (f Fillers) Fee(amount uint64) uint64 {
+	return amount * *cmp.Or(f.FeeBPS, new(uint64(defaultFeeBPS))) / wholeBPS
+}
+
+func (f Fillers) validate() *keyError {
+	switch {
+	case f.Count < 0 || f.Count > maxFillers:
+		return badKey("count", "must be from 0 to %d", maxFillers)
+	case f.Inventory > maxWholeUnits:
+		return badKey("inventory", "must be at most %d", uint64(maxWholeUnits))
+	case f.MaxAtRisk > maxWholeUnits:
+		return badKey("max_at_risk", "must be at most %d", uint64(maxWholeUnits))
+	case f.FeeBPS != nil && *f.FeeBPS >= wholeBPS:
+		return badKey("fee_bps", "must be under %d, which is the whole amount", wholeBPS)
+	case f.Confirmations != nil && *f.Confirmations < 1:
+		return badKey("confirmations", "must be at least 1, which is the deposit's own block")
+	}
+	return nil
+}
