@@ -293,8 +293,11 @@ func (c *conditions) checkQueue(orders []Order) error {
 		switch lane := limits.LaneOf(min(order.Amount, limits.Max())); {
 		case order.IgnoreQueue:
 		case transfer.Outlasts(leastWaits[lane], order.Lifetime):
-			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
-				"try again later, give it a longer lifetime of up to 26 hours, or ignore the queue", cause, leastWaits[lane].Round(time.Minute))
+			claim := "%s would hold the deposit for about %s, so it would be refunded and not minted; "
+			if !transfer.Outlasts(queue.WithLuck().Wait(lane, 0)+c.overrun, order.Lifetime) {
+				claim = "cannot tell whether the deposit fits until the transfers in flight are delivered: %s could hold it for about %s, and it would then be refunded; "
+			}
+			return refuse(claim+"try again later, give it a longer lifetime of up to 26 hours, or ignore the queue", cause, leastWaits[lane].Round(time.Minute))
 		case transfer.Outlasts(waits[lane], order.Lifetime):
 			return refuse("%w", errUnreadQueue)
 		}

@@ -40,6 +40,8 @@ type Offer struct {
 	ID int64 // the caller's own
 	// IsWithheld keeps the order out of every batch. Judge and Carry then only find out whether it has ended.
 	IsWithheld bool
+	// MayGiveWay lets later numbers end a promised order, provided that the ledger refuses it at the block at which they are judged.
+	MayGiveWay bool
 	// Err is why Judge has put the order in no batch, unless it IsPaid.
 	Err error
 	// Wait says when to judge the order again. It is zero with an Err only once final blocks show that the ledger will never pay the order.
@@ -67,6 +69,9 @@ func (o *Offer) Obstacle() Obstacle { return o.order.obstacle }
 // IsPaid reports whether Judge has found the order paid as signed, in a final block.
 func (o *Offer) IsPaid() bool { return o.Err == nil && o.isPaid() }
 
+// IsBehindWindow reports whether Judge has found that later numbers have moved the sender's window past the order.
+func (o *Offer) IsBehindWindow() bool { return o.order.found.State == Expired }
+
 // Order returns what was signed.
 func (o *Offer) Order() Authorization { return o.order.Authorization }
 
@@ -84,8 +89,8 @@ type WindowNumber struct {
 	Number uint64
 }
 
-// Promised returns those of some numbers for which the caller has an order that it has yet to send.
-type Promised func(context.Context, []WindowNumber) ([]WindowNumber, error)
+// Promised returns new offers for the caller's orders that have some numbers, and that it may yet send.
+type Promised func(context.Context, []WindowNumber) ([]*Offer, error)
 
 // Judge returns the offers that can be sent now, in batches for Carry, and the source's height. It sets Err in the other offers,
 // and signs nothing. With ErrNotAccepted, it has still judged those that are used, out of time or withheld.
@@ -134,11 +139,9 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	}
 	isBatched := make(map[ownRef]bool, len(offers))
 	for _, orders := range s.client.pack(all.open()) {
-		part := &submission{client: s.client, payer: s.payer, orders: orders, found: all.found}
-		if orders[0].compact == nil { // admit has made all of the contract's checks of a compact order.
-			if err := part.refuseFailing(ctx, at, state); err != nil {
-				return nil, 0, err
-			}
+		part, err := all.tryPart(ctx, at, state, orders)
+		if err != nil {
+			return nil, 0, err
 		}
 		room.take(part)
 		var batch []*Offer
@@ -202,13 +205,12 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, pro
 			}
 		}
 	}
-	if len(atRisk) > 0 {
-		if atRisk, err = promised(ctx, atRisk); err != nil {
-			return nil, err
-		}
+	kept, err := s.keptPlaces(ctx, at, atRisk, promised)
+	if err != nil {
+		return nil, err
 	}
-	for _, kept := range atRisk {
-		lowest[kept.Owner] = min(lowest[kept.Owner], kept.Number)
+	for _, o := range kept {
+		lowest[o.order.From] = min(lowest[o.order.From], o.order.Numbered.Number)
 	}
 	return slices.DeleteFunc(offers, func(o *Offer) bool {
 		number, isInWindow := o.order.windowNumber()
@@ -221,6 +223,43 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, pro
 	}), nil
 }
 
+// keptPlaces returns the orders that have some numbers, and that must stay in their windows.
+//
+// SECURITY: an earlier refusal may have lost its cause, and passing an order ends it for good. So only a refusal at this block counts.
+func (s *Sponsor) keptPlaces(ctx context.Context, at *view, numbers []WindowNumber, promised Promised) ([]*Offer, error) {
+	if len(numbers) == 0 {
+		return nil, nil
+	}
+	holders, err := promised(ctx, numbers)
+	if err != nil {
+		return nil, err
+	}
+	state, err := at.state(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tried := s.submissionOf(slices.DeleteFunc(slices.Clone(holders), func(o *Offer) bool { return !o.MayGiveWay }))
+	sortByTurn(tried.orders)
+	if err := tried.admit(ctx, at, state); err != nil {
+		return nil, err
+	}
+	for _, orders := range s.client.pack(tried.open()) {
+		if _, err := tried.tryPart(ctx, at, state, orders); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(holders, func(o *Offer) bool { return errors.Is(o.order.refusal, ErrRefused) }), nil
+}
+
+// tryPart returns the submission of one transaction's admitted orders, and refuses those of them that would fail.
+func (s *submission) tryPart(ctx context.Context, at *view, state ledgerState, orders []*submitted) (*submission, error) {
+	part := &submission{client: s.client, payer: s.payer, orders: orders, found: s.found}
+	if orders[0].compact != nil { // admit has made all of the contract's checks of a compact order.
+		return part, nil
+	}
+	return part, part.refuseFailing(ctx, at, state)
+}
+
 // outOfTurn says why a number must wait, given the lowest that has to stay in its window, and the highest that is used.
 func outOfTurn(number, lowest, highest uint64) error {
 	if lowest <= highest {
@@ -231,7 +270,7 @@ func outOfTurn(number, lowest, highest uint64) error {
 }
 
 // lowestCarried returns the lowest number of a window that a reorg could leave unpaid, or limit if that is lower.
-// An order that the ledger passes over keeps no place in the window.
+// It leaves the orders that the ledger has passed over to keptPlaces.
 func (s *Sponsor) lowestCarried(owner common.Address, limit uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

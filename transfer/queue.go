@@ -38,6 +38,8 @@ type Queue struct {
 	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
 	Hourly [windowHours]protocol.Amount
 	Now    time.Time // the destination's block time
+
+	isLucky bool // see WithLuck
 }
 
 // Total returns the value that is in flight in all lanes.
@@ -95,6 +97,13 @@ func (q Queue) AtBest() Queue {
 	return q
 }
 
+// WithLuck is AtBest, and also settles in a new transfer's favour what no ledger shows yet: larger transfers are delivered after it,
+// and a share whose rest the contracts do not show lasts until then.
+func (q Queue) WithLuck() Queue {
+	q.isLucky = true
+	return q.AtBest()
+}
+
 // moving returns the part of a lane's InFlight that is not known to wait for daily room.
 func (q Queue) moving(lane int) protocol.Amount {
 	if q.First[lane] > q.roomOf(lane) {
@@ -123,7 +132,9 @@ func (q Queue) waits(lane int, amount protocol.Amount) (burst, daily float64) {
 	}
 	short := needed - min(needed, q.BurstRoom[lane])
 	burst = float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
-	needed += q.takenByLarger(lane)
+	if !q.isLucky {
+		needed += q.takenByLarger(lane)
+	}
 	return burst, q.dailyWait(lane, q.InFlight[lane]+amount, needed)
 }
 
@@ -140,7 +151,7 @@ func (q Queue) dailyWait(lane int, own, needed protocol.Amount) float64 {
 	if q.DailyRoom != nil {
 		room, usual := protocol.Amount(q.DailyRoom[lane]), limit-min(spent, limit)
 		// A due lane's room is the rest of its share and one transfer. It goes with the delivery that completes the share.
-		staysDue := q.Sent[lane] == 0 || q.Sent[lane]+q.Limits[lane] < room
+		staysDue := q.Sent[lane] == 0 || q.Sent[lane]+q.Limits[lane] < room || q.isLucky && spent+room >= q.DailyCap
 		if room > usual && staysDue && own <= room && spent+needed <= q.DailyCap {
 			return 0
 		}

@@ -25,6 +25,7 @@ func TestQueueWait(t *testing.T) {
 			DailyRoom   []uint64
 			Lane, Wait  int
 			Outlasts    bool
+			MayFit      bool
 		}
 	}
 	must.NoError(t, json.Unmarshal(must.Get(os.ReadFile("testdata/queues.json")), &file))
@@ -44,6 +45,9 @@ func TestQueueWait(t *testing.T) {
 		q.InFlight[c.Lane] -= 10 // This much of it is the new transfer.
 		if got := q.Wait(c.Lane, 10); got != time.Duration(c.Wait)*time.Second || Outlasts(got, 0) != c.Outlasts {
 			t.Errorf("%s: it waits %s, and outlasts an hour: %t", c.Name, got, Outlasts(got, 0))
+		}
+		if mayFit := c.Outlasts && !Outlasts(q.WithLuck().Wait(c.Lane, 10), 0); mayFit != c.MayFit {
+			t.Errorf("%s: with luck it fits after all: %t", c.Name, mayFit)
 		}
 	}
 	if endless := (Queue{InFlight: [protocol.Lanes]protocol.Amount{1 << 62}, DailyCap: 1, BurstCap: 1}).Wait(0, 1); !Outlasts(endless, 1<<32*time.Second) {

@@ -47,9 +47,11 @@ const refusal = (message: RegExp, name = 'RefusedError') => ({ name, message })
 
 test('it predicts a wait for the caps as the Go client does', () => {
   const { cases, ...caps } = JSON.parse(readFileSync(new URL('../../transfer/testdata/queues.json', import.meta.url), 'utf8'))
-  for (const { name, inFlight, sent, first, fitting, lane, spentByAge, dailyRoom, ...want } of cases) {
+  for (const { name, inFlight, sent, first, fitting, lane, spentByAge, dailyRoom, mayFit = false, ...want } of cases) {
     const hourly = Array.from({ length: 25 }, (_, age) => spentByAge[age] ?? 0)
-    const wait = capWait({ ...caps, inFlight, sent, first, fitting, hourly, dailyRoom }, lane)
+    const queue = { ...caps, inFlight, sent, first, fitting, hourly, dailyRoom }
+    const wait = capWait(queue, lane)
+    assert.equal(outlasts(wait) && !outlasts(capWait({ ...queue, isLucky: true }, lane)), mayFit, name)
     assert.deepEqual({ wait, outlasts: outlasts(wait) }, want, name)
   }
 })

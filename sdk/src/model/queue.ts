@@ -13,6 +13,8 @@ export type Queue = {
   fitting?: readonly number[]
   /** The lanes of which it is not known how far they move. They count with all of their room. */
   unread?: readonly boolean[]
+  /** Settles in a new transfer's favour what no ledger shows yet: larger transfers are delivered after it, and a hidden rest of a share lasts until then. */
+  isLucky?: boolean
   dailyCap: number
   burstCap: number
   refill: number
@@ -64,14 +66,15 @@ function waits(queue: Queue, lane: number): [burst: number, daily: number] {
   const { inFlight, limits, dailyCap, burstCap, refill, burstRoom, dailyRoom, hourly, now } = queue
   let needed = sum(inFlight.slice(0, lane + 1))
   const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
-  needed += takenByLarger(queue, lane)
+  if (!queue.isLucky) needed += takenByLarger(queue, lane)
 
   const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
   const usual = Math.max(0, limit - sum(hourly))
   const room = dailyRoom?.[lane] ?? usual
   // A due lane's room is the rest of its share and one transfer. It goes with the delivery that completes the share.
   const sent = queue.sent?.[lane] ?? 0
-  const staysDue = room > usual && (sent === 0 || sent + (limits[lane] ?? 0) < room)
+  const mayLast = queue.isLucky && sum(hourly) + room >= dailyCap
+  const staysDue = room > usual && (sent === 0 || sent + (limits[lane] ?? 0) < room || mayLast)
   if (staysDue && (inFlight[lane] ?? 0) <= room && sum(hourly) + needed <= dailyCap) return [burstWait, 0]
   needed += Math.max(0, usual - room)
   const windows = Math.floor(Math.max(0, needed - 1) / limit)

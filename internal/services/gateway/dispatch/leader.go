@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -48,7 +49,7 @@ func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *le
 	return l
 }
 
-// start starts the tasks that run until ctx ends. Before a carrier seals, it waits only for the batches that it may have to send.
+// start starts the tasks that run until ctx ends. Before a carrier seals, it waits only for the batches that its plans must count.
 func (l *leader) start(ctx context.Context) error {
 	carriers, err := l.options.Carriers(ctx, l.term)
 	if err != nil {
@@ -67,18 +68,25 @@ func (l *leader) start(ctx context.Context) error {
 		return fmt.Errorf("list the open batches: %w", err)
 	}
 	l.inheriting.Store(int64(len(carriers)))
+	var depositors sync.WaitGroup // those that have yet to take their batches
+	for _, carrier := range carriers {
+		if isDepositor(carrier) {
+			depositors.Add(1)
+		}
+	}
 	for _, carrier := range carriers {
 		l.tasks.Go(func() {
-			for _, number := range uncarried[carrier] {
-				reading, cancel := context.WithTimeout(ctx, stepTimeout)
-				batch, err := l.options.Store.Batch(reading, number)
-				if cancel(); err != nil {
-					l.end(fmt.Errorf("read batch %d: %w", number, err))
-					return
-				}
-				l.take(ctx, true, batch)
+			if err := l.takeOver(ctx, uncarried[carrier]); err != nil {
+				l.end(err)
 			}
-			l.inheriting.Add(-1)
+			// SECURITY: each queue of deposits counts the other's batches against the caps, or both could be given the same room.
+			if isDepositor(carrier) {
+				depositors.Done()
+				depositors.Wait()
+			}
+			if ctx.Err() != nil {
+				return
+			}
 			if witness, is := carrier.(Witness); is && carrier.Routes()[0].Source() == store.Witness {
 				l.tasks.Go(func() { l.keepWitnessed(ctx, witness) })
 			}
@@ -92,6 +100,22 @@ func (l *leader) start(ctx context.Context) error {
 	if l.options.Followed != nil {
 		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), reportFollowedEvery, l.reportFollowed) })
 	}
+	return nil
+}
+
+func isDepositor(c Carrier) bool { return c.Routes()[0].Source() == protocol.Ashgrove }
+
+// takeOver takes one carrier's inherited batches.
+func (l *leader) takeOver(ctx context.Context, numbers []int64) error {
+	for _, number := range numbers {
+		reading, cancel := context.WithTimeout(ctx, stepTimeout)
+		batch, err := l.options.Store.Batch(reading, number)
+		if cancel(); err != nil {
+			return fmt.Errorf("read batch %d: %w", number, err)
+		}
+		l.take(ctx, true, batch)
+	}
+	l.inheriting.Add(-1)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	for i, p := range queued {
 		offers[i], bySeq[p.Seq] = c.offer(p), &queued[i]
 	}
-	batches, height, err := c.sponsor.Judge(ctx, offers, c.store.Promised)
+	batches, height, err := c.sponsor.Judge(ctx, offers, c.promised)
 	if errors.Is(err, client.ErrNotAccepted) {
 		plan.Waiting = payments.Reason{Code: "paused", Message: err.Error()}
 	} else if err != nil {
@@ -62,6 +62,16 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	}
 	err = errors.Join(c.endExpired(ctx, &plan, expired, ends), c.adopt(ctx, &plan, paid, paidOffers))
 	return plan, err
+}
+
+// promised is the client.Promised of the stored orders. Only one that the ledger has refused or passed over may give way.
+func (c *Carrier) promised(ctx context.Context, numbers []client.WindowNumber) (offers []*client.Offer, _ error) {
+	queued, batched, err := c.store.Holders(ctx, numbers)
+	for i, p := range slices.Concat(queued, batched) {
+		o := c.offer(p)
+		o.MayGiveWay, offers = i >= len(queued) || store.IsRefused(p.Deferral), append(offers, o)
+	}
+	return offers, err
 }
 
 // EndPlan implements dispatch.Reserver.
@@ -136,10 +146,11 @@ func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers
 	return awaiting, err
 }
 
-// verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time keeps the reason for which it was not sent.
+// verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time, or that has given way to later numbers,
+// keeps the reason for which it was not sent.
 func verdictOn(p *store.Payment, o *client.Offer) store.Verdict {
 	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o)}, o.Wait
-	if o.IsWithheld || errors.Is(o.Err, client.ErrTimeUp) && store.IsRefused(p.Deferral) {
+	if o.IsWithheld || (errors.Is(o.Err, client.ErrTimeUp) || o.IsBehindWindow()) && store.IsRefused(p.Deferral) {
 		v.Reason = p.Deferral
 	}
 	if wait == 0 {

@@ -121,30 +121,29 @@ func (t *session) hastenRivals(route Route, delivered []claim) {
 	}
 }
 
-// Promised returns those of some numbers that belong to a queued payment, unless it is withheld or refused.
-func (s *Store) Promised(ctx context.Context, numbers []client.WindowNumber) ([]client.WindowNumber, error) {
-	claimOf := func(n client.WindowNumber) claim {
-		return claim{protocol.Brindle, n.Owner, protocol.Window.Ref(n.Number)}
+// Holders returns the orders that have some numbers and may yet be sent: those that are queued and not withheld, each with its Deferral,
+// and those that are in a batch and in no block.
+func (s *Store) Holders(ctx context.Context, numbers []client.WindowNumber) (queued, batched []Payment, _ error) {
+	claims, isWanted := make([]int64, len(numbers)), make(map[claim]bool, len(numbers))
+	for i, n := range numbers {
+		one := claim{protocol.Brindle, n.Owner, protocol.Window.Ref(n.Number)}
+		claims[i], isWanted[one] = one.short(), true
 	}
-	return reading(ctx, s, func(t *session) (promised []client.WindowNumber, _ error) {
-		holders, err := t.selectPayments("claim = ANY($1) AND claim <> 0", mapped(mapped(numbers, claimOf), claim.short))
-		if err == nil {
+	err := s.read(ctx, func(t *session) error {
+		holders, err := t.selectPayments("claim = ANY($1) AND claim <> 0", claims)
+		if queued, batched = nil, nil; err == nil {
 			err = t.addDeferrals(holders)
 		}
-		if err != nil {
-			return nil, err
-		}
-		isQueued := map[claim]bool{}
 		for _, p := range holders {
-			if t.slot(p.Seq).stage.isQueued() && !IsWithheld(p.Deferral) && !IsRefused(p.Deferral) {
-				isQueued[s.claimOf(p)] = true
+			switch at := t.slot(p.Seq).stage; {
+			case !isWanted[s.claimOf(p)]:
+			case at == sending:
+				batched = append(batched, p)
+			case at.isQueued() && !IsWithheld(p.Deferral):
+				queued = append(queued, p)
 			}
 		}
-		for _, n := range numbers {
-			if isQueued[claimOf(n)] {
-				promised = append(promised, n)
-			}
-		}
-		return promised, nil
+		return err
 	})
+	return queued, batched, err
 }

@@ -96,7 +96,7 @@ func (t *session) judge(verdicts []Verdict) error {
 			if due = max(v.Until.UnixMicro(), 1); v.Reason.Code == Denied && !IsWithheld(was) {
 				denied = append(denied, v.Seq)
 			}
-		case v.Reason.Code == Cancelling:
+		case v.Reason.Code == Cancelling || was.Code == Cancelling && v.Reason.Code != string(client.ReferenceUsed): // It may have been cancelled after it was judged.
 			t.move(v.Seq, cancelled, 0)
 			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled}})
 		default:

@@ -96,7 +96,7 @@ func TestAPlanHoldsItsRoomUntilItIsDropped(t *testing.T) {
 			return checked.Verdicts[0].Err == nil
 		}
 		signedFits := func() bool {
-			batches, _, err := sponsor.Judge(t.Context(), []*client.Offer{sponsor.Offer(1, signed, true)}, p.Store.Promised)
+			batches, _, err := sponsor.Judge(t.Context(), []*client.Offer{sponsor.Offer(1, signed, true)}, nil)
 			must.NoError(t, err)
 			return len(batches) == 1
 		}
