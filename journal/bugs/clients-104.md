@@ -14,5 +14,6 @@ Each sibling now counts unless that block has it. The scene `slow sibling over t
 
 **Test.** The first was an expected failure before the fix.
 
-**Cost.** The state has only a lane's count and value. If several larger transfers wait and do not all fit, a deposit can be refused that would have fitted in what they leave.
+**Cost.** No ledger shows which of two lanes' transfers will be final first. A deposit that fits only if it is delivered before the larger ones is not sent, and the refusal says that it cannot tell.
+It used to say that the deposit would be refunded. The cases with `mayFit` in `TestQueueWait` tell the two apart.
 `submitBatch` reads the references of siblings that are under way.

@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/dispatch -run 'TestAnOrderThatIsPassed
 
 **Cause.** Every order in a batch kept its place in the window. One that was refused in the queue did not.
 
-**Fix.** One rule for both: an order that the ledger refuses keeps no place. If the window passes it, it fails as `number_expired`, once a final block shows that.
+**Fix.** One rule for both: an order that the ledger refuses keeps no place. If the window passes it, it fails once a final block shows that. See also [window-1](window-1.md) and [window-2](window-2.md).
 
 **What cannot be fixed.** Both follow from `Windows.standing`, which keeps an account's numbers in the slot of its balance.
 

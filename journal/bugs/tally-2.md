@@ -11,4 +11,5 @@ Test: go test ./transfer -run TestQueueWait
 
 **Test.** The case `those ahead complete the share` fails without the fix.
 
-**Cost.** When the rest of the whole cap bounds the room, the contracts do not show the rest of the share. A deposit can then be refused until those ahead of it are minted, although it would have fitted.
+**Cost.** When the rest of the whole cap bounds the room, the contracts do not show the rest of the share. A deposit is then not sent until those ahead of it are minted, and the refusal says that it cannot tell whether it fits.
+The case `the whole cap hides the rest of the share` tests that.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury -run 'AgainstTheCapsTogether|CountsOnceAgainst|APlanHoldsItsRoom'
+Test: go test ./internal/services/gateway/treasury ./internal/services/gateway/dispatch -run 'AgainstTheCapsTogether|CountsOnceAgainst|APlanHoldsItsRoom|ANewLeaderPlansNoDeposit'
 
 # A gateway's own deposits and its customers' could pass the daily cap together
 
@@ -9,7 +9,8 @@ Test: go test ./internal/services/gateway/treasury -run 'AgainstTheCapsTogether|
 
 **Fix.** The two share a `client.SharedRoom`. Each counts what the other is sending, and what the other's check has admitted and has yet to seal. Only that sum is under a lock, so neither waits for the other's requests.
 
-**Test.** The first fails without the fix, in either order and at once. The original case now passes.
+A new leader at first planned one queue while it was still reading the other's batches. It now plans no deposit until it has read both.
+
+**Test.** The first fails without the fix, in either order and at once, and the last without the wait. The original case now passes.
 
 **Cost.** One pass in memory over the other queue's pending deposits for each plan. Until the gateway has seen a deposit's block, it counts twice, so close to the cap one that fits can be `caps_full` until its next look.
-In the moment that a new leader takes to read the other queue's batches, it does not count them.

@@ -8,11 +8,16 @@ import { fateOf } from './lines.mjs'
 import { isEnd, isEvent, reportsIn, tally } from './reports.mjs'
 import { amountOf } from './statuses.mjs'
 
+/** Using a number of a window ends those that are so far below it. */
+const WINDOW = 64
+
 /** The statuses, with the reasons of failures, in which an acknowledged order may end. */
 function dueEnds(h, order) {
   const { ledger, form, fate, recipient } = order
   const refusals = h.isRefused(order) ? ['failed recipient_refused', ...(order.cancelling ? ['cancelled'] : [])] : []
-  if (fate === 'withdrawn') return ['cancelled', ...refusals]
+  // An outage can keep a cancellation back until the order has expired. The gateway then refuses it.
+  const isTooLate = order.cancelling && !order.isCancelled && order.validBefore
+  if (fate === 'withdrawn') return [isTooLate ? 'failed order_expired' : 'cancelled', ...refusals]
   if (fate === 'denied') return ['failed screening_denied', ...refusals]
   if (fate === 'unfunded') return ['failed insufficient_funds', 'failed order_expired', ...refusals]
   const others = fate === 'hasty' ? ['cancelled'] : []
@@ -31,6 +36,12 @@ const isUnpaid = (report) => report.status === 'failed' || report.status === 'ca
 /** docs/runbooks/gateway-recovery.md: with a database, the gateway may lose why a payment failed, but not that it did. */
 const hasLostReason = (told, earlier, report) => endOf(report) === 'failed reason_lost' && told.era(earlier) < told.era(report)
 
+/** Whether a surviving block had used a number of the order's sender that ends the order, by some time. */
+function isBehindWindow(told, { sender, number }, at) {
+  const ending = told.orders.filter((other) => other.sender === sender && other.number >= number + WINDOW)
+  return ending.some((other) => told.moves(other).some(({ block }) => block.survived && block.seen <= at))
+}
+
 export function acknowledgedEndOnce(h, broke) {
   const [told, ends] = [reportsIn(h), []]
   for (const order of told.orders) {
@@ -46,7 +57,7 @@ export function acknowledgedEndOnce(h, broke) {
     ends.push(endOf(last))
     if (last?.what === 'list' && isSetAside(last) && !outlasts(order, last.at)) broke('it was set aside, and never ended', order, last)
     const early = told.of(order).find((each) => isEnd(each) && isUnpaid(each) && each.at < 1000 * order.validBefore)
-    if (early) broke('it was given up while a ledger could still pay it', order, early)
+    if (early && !isBehindWindow(told, order, early.at)) broke('it was given up while a ledger could still pay it', order, early)
     const paid = moves.filter(({ block }) => block.survived).length
     const fits = (due) => due === endOf(last) || (due.startsWith('failed ') && hasLostReason(told, told.acknowledgement(order), last))
     if (!dueEnds(h, order).some(fits)) broke(`it ended as ${endOf(last)}`, order)
