@@ -127,7 +127,11 @@ export async function arrivalOf(
     admitWait(there.head, order, overrun + capWait({ ...atBest(queue), isLucky: true }, lane), `${ledger.name}'s caps`)
     if (wouldExpire(order, overrun + capWait(atBest(queue), lane))) {
       const doubt = `The SDK cannot tell whether the deposit fits ${ledger.name}'s caps until the transfers in flight are delivered.`
-      refuse(there.head, 'would_expire', `${doubt} Try again later, give it a longer lifetime of up to 26 hours, or set ignoreQueue.`)
+      refuse(
+        there.head,
+        'would_expire',
+        `${doubt} Try again later, give it a longer lifetime of up to 26 hours, or set ignoreQueue.`,
+      )
     }
     if (wouldExpire(order, overrun + capWait(queue, lane))) {
       throw new CannotTellError(
