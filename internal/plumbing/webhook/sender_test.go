@@ -216,3 +216,17 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+// A receiver may give its stored answer to an ID that it knows, which would hold a payment for ever.
+func TestTheSameQuestionHasANewIDEachTime(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "secret")
+	must.NoError(t, os.WriteFile(file, []byte(secret("new")), 0o600))
+	receiver, ids := must.Get(NewReceiver("http://receiver.example", file)), map[string]bool{}
+	receiver.client.Transport = handler(func(_ http.ResponseWriter, r *http.Request, _ []byte) { ids[r.Header.Get("Webhook-Id")] = true })
+	for range 3 {
+		drain(must.Get(receiver.Ask(t.Context(), []byte(`{"payments":[]}`), time.Unix(1, 0))))
+	}
+	if len(ids) != 3 {
+		t.Errorf("three questions had %d IDs", len(ids))
+	}
+}

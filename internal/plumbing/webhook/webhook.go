@@ -5,6 +5,7 @@ package webhook
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -54,9 +55,10 @@ func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
 	return r, nil
 }
 
-// Ask sends JSON once, and returns the answer, which the caller closes. The request's ID depends on the body alone.
+// Ask sends JSON once, and returns the answer, which the caller closes. Each question has an ID of its own, since a receiver may
+// give its stored answer to an ID that it knows, and the answer to the same body can change.
 func (r *Receiver) Ask(ctx context.Context, body []byte, now time.Time) (answer io.ReadCloser, _ error) {
-	return r.post(ctx, messageID("", body), body, now)
+	return r.post(ctx, messageID(rand.Text(), body), body, now)
 }
 
 func messageID(salt string, body []byte) string {
