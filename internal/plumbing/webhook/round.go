@@ -18,7 +18,7 @@ type Event struct {
 	// Subject is what the event is about. One subject's events arrive in order. An event with no subject keeps its place among all.
 	Subject string
 	JSON    json.RawMessage
-	// IsBehind means that an earlier event of its subject is set aside.
+	// IsBehind means that an earlier event of its subject was set aside when the round began.
 	IsBehind bool
 }
 

@@ -71,12 +71,15 @@ func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ erro
 	for i := range events {
 		subjects[i] = events[i].Payment.ID
 	}
-	isHeld, err := s.Held(ctx, subjects)
+	behind, err := s.Behind(ctx, subjects)
+	if err != nil {
+		return round, err
+	}
 	for i, subject := range subjects {
 		round.Events = append(round.Events, webhook.NewEvent(subject, &events[i]))
-		round.Events[i].IsBehind = isHeld[subject]
+		round.Events[i].IsBehind = behind.Bit(i) == 1
 	}
 	last := events[len(events)-1].Number
 	round.DoneExcept = func(ctx context.Context, aside []webhook.Kept) error { return s.SaveExcept(ctx, last, aside) }
-	return round, err
+	return round, nil
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math/big"
 	"slices"
 	"time"
 
@@ -23,15 +24,31 @@ const leastAsideWait, mostAsideWait = 4 * time.Second, time.Minute
 
 func (f *Feed) key() int64 { return shortOfText(f.name) }
 
-// Held returns those of some subjects that a request which is aside has.
-func (f *Feed) Held(ctx context.Context, subjects []string) (map[string]bool, error) {
-	return reading(ctx, f.store, func(t *session) (map[string]bool, error) {
+// Behind takes the subjects of the events that Begin returned, and sets the bit of each that a request which is aside has.
+// Until the next Save it returns the same bits on any replica, even if that request is taken, since they shape the round's requests.
+func (f *Feed) Behind(ctx context.Context, subjects []string) (*big.Int, error) {
+	behind, err := reading(ctx, f.store, func(t *session) (*big.Int, error) {
+		if recorded := t.state.Behind[f.name]; recorded != nil {
+			return recorded, nil
+		}
 		names, err := column[[]byte](t, "SELECT name FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2", mapped(subjects, shortOfText), f.key())
-		isHeld := map[string]bool{}
+		isHeld, behind := map[string]bool{}, new(big.Int)
 		for _, name := range names {
 			isHeld[string(name)] = true
 		}
-		return isHeld, err
+		for i, subject := range subjects {
+			if isHeld[subject] {
+				behind.SetBit(behind, i, 1)
+			}
+		}
+		return behind, err
+	})
+	if err != nil || behind.Sign() == 0 { // Only a Save sets requests aside, so no bit can be set later.
+		return behind, err
+	}
+	return behind, f.write(ctx, func(t *session) error {
+		put(&t.state.Behind, f.name, behind)
+		return nil
 	})
 }
 

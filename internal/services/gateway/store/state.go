@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"trestle.example/trestle/client"
@@ -55,8 +56,9 @@ type state struct {
 	Day      int64               // since 1970, in UTC
 	Spent    map[string]Spending // on that day, by the name of the API key
 	Leases   map[string]lease
-	Webhooks map[string]int64 // the last event that each has received
-	Rounds   map[string]int   `json:",omitempty"` // how many events after that are being sent to it
+	Webhooks map[string]int64    // the last event that each has received
+	Rounds   map[string]int      `json:",omitempty"` // how many events after that are being sent to it
+	Behind   map[string]*big.Int `json:",omitempty"` // a bit for each of those, set if it waits behind a request that is aside
 }
 
 // mark names a payment in a way that tells it from one that got the same Seq after a loss of data.

@@ -43,6 +43,7 @@ func (s *Store) ForgetWebhook(ctx context.Context, name string) error {
 		t.exec("DELETE FROM gateway_aside_subjects WHERE webhook = $1", shortOfText(name))
 		delete(t.state.Webhooks, name)
 		delete(t.state.Rounds, name)
+		delete(t.state.Behind, name)
 		delete(t.state.Leases, feeding(name))
 		return nil
 	})
@@ -97,6 +98,7 @@ func (f *Feed) Save(ctx context.Context, position int64) error {
 func (f *Feed) moveTo(t *session, position int64) {
 	put(&t.state.Webhooks, f.name, position)
 	delete(t.state.Rounds, f.name)
+	delete(t.state.Behind, f.name)
 }
 
 // WebhookLag returns the age of the oldest event that a webhook has yet to receive, or 0.
