@@ -47,9 +47,10 @@ func IsPostgres(location string) bool {
 // Open prepares to use the database at a path or a PostgreSQL URL. The first query connects, and creates an SQLite file.
 func Open(location string, options Options) (*DB, error) {
 	if IsPostgres(location) {
-		db := &DB{IsPostgres: true, Snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}}
+		// A standby refuses this level, so no balancer can give a read to one that lags. For a reader it costs no more than repeatable read.
+		db := &DB{IsPostgres: true, Snapshot: sql.TxOptions{Isolation: sql.LevelSerializable, ReadOnly: true}}
 		db.patience.usual = options.Patience
-		hosts := &connector{url: withDefaults(location), db: db}
+		hosts := &connector{url: location, db: db}
 		db.Reader, db.Writer = sql.OpenDB(hosts), sql.OpenDB(hosts)
 		return db.sized(options.Readers, options.Writers), nil
 	}

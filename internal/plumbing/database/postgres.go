@@ -8,26 +8,42 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
-// withDefaults makes a URL pass over hosts that are standbys or do not answer, unless it or the environment says otherwise.
-func withDefaults(location string) string {
-	for _, setting := range []struct{ name, variable, value string }{
-		{"target_session_attrs=", "PGTARGETSESSIONATTRS", "read-write"}, {"connect_timeout=", "PGCONNECT_TIMEOUT", "2"},
-	} {
-		if !strings.Contains(location, setting.name) && os.Getenv(setting.variable) == "" {
-			separator := "?"
-			if strings.Contains(location, "?") {
-				separator = "&"
-			}
-			location += separator + setting.name + setting.value
-		}
+// isSet reports whether a URL or the environment has one of libpq's settings.
+func isSet(location, name, variable string) bool {
+	return strings.Contains(location, name+"=") || os.Getenv(variable) != ""
+}
+
+// parse reads a URL. Unless it or the environment says otherwise, hosts that take no writes or do not answer are passed over.
+func parse(location string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(location)
+	if err != nil {
+		return nil, err
 	}
-	return location
+	if !isSet(location, "connect_timeout", "PGCONNECT_TIMEOUT") {
+		config.ConnectTimeout = connectTimeout
+	}
+	if !isSet(location, "target_session_attrs", "PGTARGETSESSIONATTRS") {
+		config.ValidateConnect = takesWrites
+	}
+	return config, nil
+}
+
+const connectTimeout = 2 * time.Second
+
+// takesWrites is libpq's target_session_attrs=read-write, but for its comment. Without that, Pgpool-II may ask a standby.
+func takesWrites(ctx context.Context, conn *pgconn.PgConn) error {
+	results, err := conn.Exec(ctx, "/*NO LOAD BALANCE*/ SELECT current_setting('transaction_read_only')").ReadAll()
+	if err == nil && string(results[0].Rows[0][0]) == "on" {
+		return pgconn.ErrReadOnlyConnection
+	}
+	return err
 }
 
 // connector tries first the host that worked last. In the URL's order, every new connection would wait for a host that is dead.
@@ -40,7 +56,7 @@ type connector struct {
 func (*connector) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
 
 func (c *connector) Connect(ctx context.Context) (_ driver.Conn, failures error) {
-	config, err := pgx.ParseConfig(c.url) // This reads certificates and password files, which may have been replaced.
+	config, err := parse(c.url) // This reads certificates and password files, which may have been replaced.
 	if err != nil {
 		return nil, err
 	}

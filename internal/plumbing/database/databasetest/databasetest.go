@@ -32,7 +32,7 @@ func Each(t *testing.T, test func(t *testing.T, fresh func() string)) {
 	})
 }
 
-// Postgres returns the location of a new, empty PostgreSQL database. Its server does not sync to disk.
+// Postgres returns the location of a new, empty PostgreSQL database, which publishes all its tables. Its server does not sync to disk.
 func Postgres(t testing.TB) string {
 	_, err := pgserver.Find()
 	tooltest.Require(t, "PostgreSQL", err)
@@ -42,6 +42,10 @@ func Postgres(t testing.TB) string {
 	}
 	name := fmt.Sprint("test", databases.Add(1))
 	if _, err := admin.ExecContext(t.Context(), "CREATE DATABASE "+name); err != nil {
+		t.Fatal(err)
+	}
+	// Change-capture tools do this, after which PostgreSQL refuses to change the rows of a table that has no key.
+	if err := server.Run("psql", server.URL(name), "-c", "CREATE PUBLICATION capture FOR ALL TABLES"); err != nil {
 		t.Fatal(err)
 	}
 	return server.URL(name)

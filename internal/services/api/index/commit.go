@@ -263,7 +263,7 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 func insertAll[T any](t *session, into insertion, rows []T, values func(*T) []any) error {
 	for len(rows) > 0 {
 		s, count := into.one, 1
-		if t.pool.bulk && len(rows) >= bulkRows {
+		if t.pool.isPostgres && len(rows) >= bulkRows {
 			s, count = into.bulk, bulkRows
 		}
 		var args []any

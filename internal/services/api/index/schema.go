@@ -84,6 +84,18 @@ CREATE TABLE @tallies (sheet BIGINT NOT NULL, account BYTEA NOT NULL, body BYTEA
 
 const settingsSchema = `CREATE TABLE IF NOT EXISTS @settings (name TEXT PRIMARY KEY, value TEXT NOT NULL)`
 
+// identifyRows lets PostgreSQL delete from the tables that have no primary key while a change-capture tool publishes them.
+func (t *session) identifyRows() error {
+	if !t.pool.isPostgres {
+		return nil
+	}
+	_, err := t.tx.ExecContext(t.ctx, withPrefix(`DO $$ DECLARE keyless regclass; BEGIN
+		FOR keyless IN SELECT oid FROM pg_class WHERE relreplident = 'd'
+			AND oid IN (to_regclass('@settlements'), to_regclass('@rewound'), to_regclass('`+restoredPrefix+`rewound'))
+		LOOP EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless); END LOOP; END $$`))
+	return err
+}
+
 func runsTable(name table) string {
 	return fmt.Sprintf(`CREATE TABLE %s (
 	pos BIGINT PRIMARY KEY, time BIGINT NOT NULL, number BIGINT NOT NULL, side SMALLINT NOT NULL, lane SMALLINT NOT NULL,

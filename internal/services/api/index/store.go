@@ -63,8 +63,8 @@ type pool struct {
 	*sql.DB
 	adapt    func(string) string
 	prepared map[statement]*sql.Stmt
-	// bulk inserts many rows per statement, which helps when each statement costs a network round trip.
-	bulk bool
+	// isPostgres means that each statement costs a network round trip, so rows are inserted in bulk.
+	isPostgres bool
 }
 
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
@@ -79,7 +79,7 @@ func open(ctx context.Context, location string, deployment protocol.Deployment, 
 	}
 	s := &Store{
 		db: db, deployment: deployment, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
-		reader: pool{DB: db.Reader, adapt: db.Adapt}, writer: pool{DB: db.Writer, adapt: db.Adapt, bulk: db.IsPostgres},
+		reader: pool{DB: db.Reader, adapt: db.Adapt, isPostgres: db.IsPostgres}, writer: pool{DB: db.Writer, adapt: db.Adapt, isPostgres: db.IsPostgres},
 	}
 	s.reading.Store(new(sync.RWMutex))
 	if err := s.start(ctx); err != nil {
@@ -138,11 +138,14 @@ func (s *Store) create(ctx context.Context) error {
 				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1), ($2, $3)"), identity, lineageSetting, rand.Text())
 			}
 		} else if err == nil && found == identityAt(16) {
-			return errors.Join(t.migrateFrom16(), t.exec(upsertSetting, "identity", identity))
+			err = errors.Join(t.migrateFrom16(), t.exec(upsertSetting, "identity", identity))
 		} else if err == nil && found != identity {
 			return ErrForeign
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return t.identifyRows()
 	})
 }
 

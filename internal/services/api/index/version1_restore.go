@@ -136,7 +136,7 @@ func (r *restorer) load(ctx context.Context) error {
 			return err
 		}
 		_, err := t.restored().scan(selectSetting, []any{r.side.String()}, &r.saved)
-		return err
+		return errors.Join(err, t.identifyRows())
 	})
 	if err != nil || r.saved == "" {
 		old, _ := r.store.deployment.TakenOver()

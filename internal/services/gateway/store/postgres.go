@@ -53,7 +53,8 @@ func onPostgres(ctx context.Context, pool *sql.DB, isWrite bool, do func(transac
 	return pooled.Raw(func(driver any) error {
 		t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn()}
 		if !isWrite {
-			return t.run(do, "REPEATABLE READ, READ ONLY", configure)
+			// SECURITY: a standby refuses this level, so no balancer can give the read to one that lacks a payment.
+			return t.run(do, "SERIALIZABLE, READ ONLY", configure)
 		}
 		for {
 			if err := t.run(do, "READ COMMITTED", takeLock, "SET LOCAL lock_timeout = 0"); !hasCode(err, lockNotAvailable) {

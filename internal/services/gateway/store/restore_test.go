@@ -102,7 +102,7 @@ func TestADumpOfPostgresIsNoticed(t *testing.T) {
 	f := replicaOf(t, databasetest.Postgres(t))
 	ok(f.db.Writer.Exec("VACUUM FULL FREEZE gateway_origin"))
 	f.equal(ok(replicaOf(t, f.location).NeedsRecovery(t.Context())), "")
-	ok(f.db.Writer.Exec("WITH dumped AS (DELETE FROM gateway_origin RETURNING *) INSERT INTO gateway_origin SELECT * FROM dumped"))
+	ok(f.db.Writer.Exec("CREATE TEMP TABLE dumped AS TABLE gateway_origin; TRUNCATE gateway_origin; INSERT INTO gateway_origin TABLE dumped"))
 	f.equal(ok(replicaOf(t, f.location).NeedsRecovery(t.Context())), isCopy)
 }
 

@@ -52,7 +52,7 @@ func (s *Store) checkOrigin(ctx context.Context) error {
 	}
 	return s.write(ctx, func(t *session) error {
 		t.state.Stale = cmp.Or(t.state.Stale, isCopy)
-		t.exec("DELETE FROM gateway_origin")
+		t.exec("TRUNCATE gateway_origin") // It has no key, so DELETE fails if the table is published.
 		t.exec(setOrigin)
 		return nil
 	})
