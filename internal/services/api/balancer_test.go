@@ -46,7 +46,7 @@ func TestALoneLoadBalancerShowsNoFailureOfAReplacedBlock(t *testing.T) {
 		return request.IsFor(block) || request.Method == "eth_getTransactionReceipt"
 	})
 	ctx := context.WithValue(t.Context(), quotaKey{}, r.limiter.quota(new(http.Request)))
-	if got, isKnown := r.receipt(ctx, protocol.Ashgrove, common.Hash{9}, r.store.History(protocol.Ashgrove).Tip()); isKnown {
+	if got, err := r.receipt(ctx, protocol.Ashgrove, common.Hash{9}, r.store.History(protocol.Ashgrove).Tip()); err == nil {
 		t.Errorf("it believes %+v", got)
 	}
 }

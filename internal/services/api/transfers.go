@@ -37,19 +37,19 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
 		return page, false, err
 	}
-	unlogged, hasAsked := s.findUnlogged(ctx, tx, page.tips)
+	unlogged, cause := s.findUnlogged(ctx, tx, page.tips)
 	kept, _ := s.receipts.Peek(tx)
 	switch {
 	case unlogged != nil:
 	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
 		return page, false, s.beyondRetention()
-	case !hasAsked:
+	case cause != nil:
 		doubt := "the transaction is pending or has failed"
 		if !page.PrunedBefore.IsZero() {
 			doubt = "it has pruned one, or " + doubt
 		}
 		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether " + doubt +
-			": its nodes do not answer, or node_rate is spent. Ask another, or ask again."))
+			": " + cause.Error() + ". Ask another, or ask again."))
 	default:
 		return page, false, s.notFound(page, "transfer under transaction "+tx.Hex())
 	}

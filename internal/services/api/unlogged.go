@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +24,12 @@ const (
 	keptReceipts = 1 << 14
 	// receiptCost is the requests for a receipt: itself, its block, and the indexed block, which the node must hold.
 	receiptCost = 3
+)
+
+// These say why the nodes' word is missing.
+var (
+	errRateSpent   = errors.New("node_rate is spent")
+	errNodesSilent = errors.New("its nodes do not answer, or do not agree")
 )
 
 // keptReceipt is what the nodes said of a transaction that sent nothing.
@@ -56,57 +61,67 @@ func (s *server) nodesAt(side protocol.Side, tip *index.Summary) *ethrpc.Quorum 
 	return s.ledgers[side].nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash})
 }
 
-// receipt returns a transaction's receipt in the blocks up to tip, or zero if it is in none. isKnown is false if the nodes could not say.
-func (s *server) receipt(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ ethrpc.Receipt, isKnown bool) {
+// receipt returns a transaction's receipt in the blocks up to tip, or zero if it is in none.
+func (s *server) receipt(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (ethrpc.Receipt, error) {
 	if kept, isKept := s.receipts.Get(tx); isKept && kept.side == side && kept.holdsAt(tip, s.store.History(side)) {
-		return kept.Receipt, true
+		return kept.Receipt, nil
 	}
 	if !s.limiter.admitToNodes(ctx, receiptCost+s.linkCost(side), 0) {
-		return ethrpc.Receipt{}, false
+		return ethrpc.Receipt{}, errRateSpent
 	}
 	// SECURITY: a node that lacks tip has no vote. With one that lies, it would hide a receipt.
 	receipt, err := s.nodesAt(side, tip).Receipt(ctx, tx)
 	if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
-		return ethrpc.Receipt{}, false
+		return ethrpc.Receipt{}, errNodesSilent
 	}
 	s.receipts.Add(tx, keptReceipt{receipt, side, tip.Hash})
-	return receipt, true
+	return receipt, nil
 }
 
-// findUnlogged describes a transaction that the index lacks, if it is pending or has failed. hasAsked is false if the nodes
-// could not say.
-func (s *server) findUnlogged(ctx context.Context, tx common.Hash, tips index.Tips) (_ *index.Transfer, hasAsked bool) {
+// findUnlogged describes a transaction that the index lacks, if it is pending or has failed. An error says why it cannot tell.
+func (s *server) findUnlogged(ctx context.Context, tx common.Hash, tips index.Tips) (*index.Transfer, error) {
 	if !s.limiter.admitToNodes(ctx, 1, receiptCost) {
-		return nil, false
+		return nil, errRateSpent
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
 	var found [2]*index.Transfer
-	var haveSaid [2]bool
+	var doubts [2]error
 	var requests sync.WaitGroup
 	for _, side := range protocol.Sides {
-		requests.Go(func() { found[side], haveSaid[side] = s.findUnloggedOn(ctx, side, tx, tips[side]) })
+		requests.Go(func() { found[side], doubts[side] = s.findUnloggedOn(ctx, side, tx, tips[side]) })
 	}
 	requests.Wait()
-	t := cmp.Or(found[:]...)
-	return t, t != nil || !slices.Contains(haveSaid[:], false)
+	if t := cmp.Or(found[:]...); t != nil {
+		return t, nil
+	}
+	return nil, cmp.Or(doubts[:]...)
 }
 
-func (s *server) findUnloggedOn(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ *index.Transfer, hasAsked bool) {
+func (s *server) findUnloggedOn(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (*index.Transfer, error) {
 	shown, err := s.ledgers[side].nodes.Transaction(ctx, tx)
+	if errors.Is(err, ethrpc.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, errNodesSilent
+	}
+	receipt, err := s.receipt(ctx, side, tx, tip)
+	if err != nil || receipt.Succeeded {
+		return nil, err
+	}
+	if receipt.BlockHash == (common.Hash{}) && s.linkCost(side) > 0 {
+		if !s.limiter.charge(ctx, 1, 0) {
+			err = errRateSpent
+		} else if s.nodesAt(side, tip).CheckWaiting(ctx, shown) != nil {
+			err = errNodesSilent
+		}
+	}
 	if err != nil {
-		return nil, errors.Is(err, ethrpc.ErrNotFound)
-	}
-	receipt, isKnown := s.receipt(ctx, side, tx, tip)
-	if !isKnown || receipt.Succeeded {
-		return nil, isKnown
-	}
-	if receipt.BlockHash == (common.Hash{}) && s.linkCost(side) > 0 && (!s.limiter.charge(ctx, 1, 0) || s.nodesAt(side, tip).CheckWaiting(ctx, shown) != nil) {
 		s.receipts.Remove(tx)
-		return nil, false
+		return nil, err
 	}
 	t := index.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: side.Outbound()}, Source: transfer.Tx{Hash: tx}})
-	return withReceipt(t, receipt, tip), true
+	return withReceipt(t, receipt, tip), nil
 }
 
 // withReceipt calls a transaction that is in no outbox failed, if it is in a block.

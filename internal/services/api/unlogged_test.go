@@ -181,7 +181,9 @@ func TestAHashIsNotDeniedWhileTheNodesHang(t *testing.T) {
 	r.nodeWait = nodeWait
 	r.listNodes(protocol.Ashgrove, hungNode{r.nodes[protocol.Ashgrove]})
 	r.index()
-	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed")
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed: its nodes do not answer, or do not agree. Ask")
+	r.limiter.nodes = rate.NewLimiter(0, 0)
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed: node_rate is spent. Ask")
 }
 
 // The transaction is in a block again, and has reverted there. Only a node could show that.

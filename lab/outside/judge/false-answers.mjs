@@ -140,7 +140,7 @@ function withholdFinal(record) {
   record.statuses.push({ by, tx, asked: undone - 500, at: undone - 490, ...refusal() })
 }
 
-const overTheRate = () => ({ error: 'its nodes do not answer, or node_rate is spent' })
+const overTheRate = () => ({ error: 'node_rate is spent' })
 
 /** Has a replica blame its `node_rate` for a mint, just after look-ups that did spend it. */
 function blameRateForAMint(record) {
