@@ -10,7 +10,7 @@ Test: go test ./internal/services/api/... -run 'TestLatenciesAreNotMisledByACatc
 **Fix.** A block may be backdated if the replica saw it over 20 s late while it was following the other ledger. Health then counts from that sighting, and is `stale` for the first minute.
 A latency does so where the other ledger rules out lagging nodes: the delivery came only after the sighting, or is stamped before the finality of one of its transfers.
 
-**What is left** is [abacus-3b](abacus-3b.md). Without such a sign, or in a replica that was not running, a catch-up cannot be told from nodes that were away. The timestamps then stand, as the manual says.
+**Replaced** by the fix of [abacus-3b](abacus-3b.md), which gives no figure for a block that was seen late.
 
 **Test.** Both fail without the fix. The original case now passes.
 

@@ -129,3 +129,22 @@ func TestADepositThatACatchUpMakesFinalHasNotStalled(t *testing.T) {
 	r.wait(70)
 	r.wantHealth("70 s later", "stalled delivery")
 }
+
+func TestAReplicaThatWasDownDuringACatchUpReportsNoStall(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 2_000)
+	stamp := r.Ashgrove.Tip().Time
+	r.index()
+	for range 12 {
+		r.Brindle.Wait(9)
+		r.Brindle.Pass(1)
+	}
+	for missed := stamp + 12; missed < r.Brindle.Tip().Time; missed += 12 {
+		r.Ashgrove.MinePending(missed)
+	}
+	r.setClock()
+	r.index()
+	r.wantHealth("just after its return", "degraded stale")
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}

@@ -189,16 +189,24 @@ func reserveAt(tips index.Tips, unix uint64) Reserve {
 }
 
 func (s *server) latency(tips index.Tips) Latency {
-	from := func(source protocol.Side) []LatencyMinute {
-		minutes, all := []LatencyMinute{}, index.Latencies(s.store.History(source), s.store.History(source.Other()), tips[source].State.Finality())
+	from := func(source protocol.Side) (minutes []LatencyMinute, unwatched []time.Time) {
+		minutes, unwatched = []LatencyMinute{}, []time.Time{}
+		all := index.Latencies(s.store.History(source), s.store.History(source.Other()), tips[source].State.Finality())
 		for _, minute := range slices.Sorted(maps.Keys(all)) {
-			if waits := all[minute]; minute+historySpan >= tips[source.Other()].Time {
+			switch waits := all[minute]; {
+			case minute+historySpan < tips[source.Other()].Time:
+			case waits == nil:
+				unwatched = append(unwatched, index.Clock(minute))
+			default:
 				minutes = append(minutes, LatencyMinute{index.Clock(minute), waits.Total(), waits.Percentile(50), waits.Percentile(99), waits.Percentile(100)})
 			}
 		}
-		return minutes
+		return minutes, unwatched
 	}
-	return Latency{from(protocol.Ashgrove), from(protocol.Brindle), s.asOf(tips)}
+	latency := Latency{AsOf: s.asOf(tips)}
+	latency.Deposits, latency.Unwatched.Deposits = from(protocol.Ashgrove)
+	latency.Payouts, latency.Unwatched.Payouts = from(protocol.Brindle)
+	return latency
 }
 
 func (s *server) caps(tips index.Tips) Caps {

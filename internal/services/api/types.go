@@ -189,12 +189,19 @@ type Reserve struct {
 
 // Latency is the time from finality to delivery.
 type Latency struct {
-	Deposits []LatencyMinute `json:"deposits" nullable:"false" doc:"The minutes of about the last hour that had deliveries, oldest first."`
-	Payouts  []LatencyMinute `json:"payouts" nullable:"false"`
-	AsOf     AsOf            `json:"as_of"`
+	Deposits  []LatencyMinute  `json:"deposits" nullable:"false" doc:"The minutes of about the last hour that had deliveries, oldest first."`
+	Payouts   []LatencyMinute  `json:"payouts" nullable:"false"`
+	Unwatched UnwatchedMinutes `json:"unwatched" doc:"The minutes that had deliveries and are left out above. The replica saw one of their blocks over 20 s after its timestamp, and a ledger that catches up after a stall backdates its blocks."`
+	AsOf      AsOf             `json:"as_of"`
 }
 
-// LatencyMinute covers one minute's deliveries, by block timestamps, which are whole seconds. A block that a catch-up has backdated counts from when the replica saw it.
+// UnwatchedMinutes lists the minutes whose latencies a replica cannot tell.
+type UnwatchedMinutes struct {
+	Deposits []time.Time `json:"deposits" nullable:"false"`
+	Payouts  []time.Time `json:"payouts" nullable:"false"`
+}
+
+// LatencyMinute covers one minute's deliveries, by block timestamps, which are whole seconds.
 type LatencyMinute struct {
 	Time  time.Time `json:"time"`
 	Count uint64    `json:"count"`

@@ -640,6 +640,8 @@ export interface components {
             /** @description The minutes of about the last hour that had deliveries, oldest first. */
             deposits: components["schemas"]["LatencyMinute"][];
             payouts: components["schemas"]["LatencyMinute"][];
+            /** @description The minutes that had deliveries and are left out above. The replica saw one of their blocks over 20 s after its timestamp, and a ledger that catches up after a stall backdates its blocks. */
+            unwatched: components["schemas"]["UnwatchedMinutes"];
         };
         LatencyMinute: {
             /** Format: int64 */
@@ -1104,6 +1106,10 @@ export interface components {
              * @description The block's timestamp.
              */
             time?: string;
+        };
+        UnwatchedMinutes: {
+            deposits: string[];
+            payouts: string[];
         };
         Void: {
             /**

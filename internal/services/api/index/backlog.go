@@ -51,7 +51,7 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 		return backlog, nil
 	}
 	backlog.Since, backlog.First = history.FinalAt(rule, lane, oldest.Pos.Block(), Clock(oldest.Time)), oldest.Amount
-	if final := history.madeFinal(rule, lane, oldest.Pos.Block()); final != nil && final.mayBeBackdated(s.histories[source.Other()]) && Clock(final.SeenAt).After(backlog.Since) {
+	if final := history.madeFinal(rule, lane, oldest.Pos.Block()); final != nil && final.wasSeenLate() && Clock(final.SeenAt).After(backlog.Since) {
 		backlog.Since, backlog.MayBeEarlier = Clock(final.SeenAt), true
 	}
 	backlog.Block, backlog.HasExpired = oldest.Pos.Block(), oldest.Kind == protocol.Deposit && oldest.Detail < s.Tips[source.Other()].Time

@@ -149,8 +149,16 @@ func (w Waits) Percentile(percent uint64) (wait uint64) {
 	return wait
 }
 
-// Latencies returns the waits of each minute's deliveries, keyed by the minute's Unix time. It reads no transfers, because two
-// consecutive summaries show which entry numbers a block queued and which it consumed. A block that a catch-up has backdated counts from when it was seen.
+// lateSighting is the seconds after its stamp from which a block counts as seen late.
+const lateSighting = 20
+
+// wasSeenLate reports whether the replica cannot vouch for a block's stamp. A ledger that catches up after a stall stamps its new
+// blocks with the times that it missed, and that looks the same as nodes that lagged, or as the replica's own absence.
+func (m *Summary) wasSeenLate() bool { return m.SeenAt > m.Time+lateSighting }
+
+// Latencies returns the waits of each minute's deliveries, keyed by the minute's Unix time. They are nil for a minute with any wait
+// whose first or last block was seen late. It reads no transfers, because two consecutive summaries show which entry numbers a
+// block queued and which it consumed.
 func Latencies(source, destination History, rule protocol.Confirmations) map[uint64]Waits {
 	minutes := map[uint64]Waits{}
 	for i := 1; i < len(destination); i++ {
@@ -158,23 +166,18 @@ func Latencies(source, destination History, rule protocol.Confirmations) map[uin
 		if block.Number != before.Number+1 {
 			continue
 		}
-		byFinality, deliveredAt := map[uint64]uint64{}, block.Time
+		minute := block.Time - block.Time%60
 		for lane := range protocol.Lanes {
 			source.finalities(rule, lane, before.Totals.Inbox[lane].Count, block.Totals.Inbox[lane].Count, func(final *Summary, finalAt, count uint64) {
-				if final.SeenAt <= block.Time+seenSlack && source.cameInCatchUp(final, destination) { // Had its nodes only lagged, the delivery would have come first.
-					finalAt = max(finalAt, final.SeenAt)
+				if _, isListed := minutes[minute]; !isListed {
+					minutes[minute] = Waits{}
 				}
-				if byFinality[finalAt] += count; finalAt > block.Time && destination.cameInCatchUp(block, source) {
-					deliveredAt = block.SeenAt
+				if final.wasSeenLate() || block.wasSeenLate() {
+					minutes[minute] = nil
+				} else if waits := minutes[minute]; waits != nil {
+					waits[block.Time-min(finalAt, block.Time)] += count
 				}
 			})
-		}
-		for finalAt, count := range byFinality {
-			minute := block.Time - block.Time%60
-			if minutes[minute] == nil {
-				minutes[minute] = Waits{}
-			}
-			minutes[minute][deliveredAt-min(finalAt, deliveredAt)] += count
 		}
 	}
 	return minutes
