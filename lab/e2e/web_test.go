@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -33,4 +35,27 @@ func TestTheWebAppWithWalletsASponsorAndAnExplorer(t *testing.T) {
 
 	w.must(w.net.Transact(t.Context(), network.IssuerKey, protocol.Ashgrove, deployed.Ashgrove.Token, bindings.NewDollarToken().PackPause()))
 	w.playScenes(walletScenes, []string{"issuer's pause"}, env...)
+}
+
+func TestTheWebAppStaysTrueThroughMishaps(t *testing.T) {
+	chromium := findChromium(t)
+	s := networktest.Quick()
+	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite}
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI(), Wallets: 4})
+	var pauses uint64
+	admin := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
+		call := vault.PackResume(pauses, 0)
+		if request.URL.Path == "/pause" {
+			call, pauses = vault.PackPause(), pauses+1
+		}
+		if err := w.net.Command(w.ctx, network.AdminKey, protocol.Ashgrove, deployed.Ashgrove.Bridge, call); err != nil {
+			http.Error(reply, err.Error(), http.StatusInternalServerError)
+		}
+	}))
+	defer admin.Close()
+	w.playScenes("web/test/mishaps.ts", []string{
+		"reload after a swap or a link", "one payment in two tabs", "confirmed after the wait was stopped", "no coin for gas",
+		"payment that ends on another page", "searches as people make them", "invisible characters", "tap on a row",
+		"pause during the prompt", "refusal that a resume lifts",
+	}, "CHROMIUM="+chromium, "ADMIN="+admin.URL)
 }

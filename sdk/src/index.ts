@@ -46,6 +46,7 @@ export {
   MayHaveArrivedError,
   MovedError,
   RefusedError,
+  RevertedError,
   StaleAuthorizationError,
   TrestleError,
   UnconfirmedError,

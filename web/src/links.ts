@@ -26,8 +26,12 @@ export const isHash = (text: string): text is Hash => /^0x[0-9a-f]{64}$/i.test(t
 /** The page for whatever was typed into the search box. Spaces at the ends may be part of a reference, and of nothing else. */
 export function linkFor(typed: string): string {
   const text = typed.trim()
-  if (isTransferId(text)) return `#/transfer/${text}`
-  if (isHash(text)) return txLink(text.toLowerCase())
+  const [page] = /#\/(transfers?|tx|paid|batch)\/\S+$/.exec(text) ?? []
+  if (page) return page.replace('#/paid/', '#/tx/')
+  // A link to the API or to a block explorer ends with an ID or a hash.
+  const name = text.replace(/^https?:\/\/\S*\/(v1\/transfers|v1\/transactions|tx)\/([\w/]+?)\/?([?#]\S*)?$/, '$2').toLowerCase()
+  if (isTransferId(name)) return `#/transfer/${name}`
+  if (isHash(name)) return txLink(name)
   return searchLink(text === '' || isAddress(text, { strict: false }) ? text : typed)
 }
 

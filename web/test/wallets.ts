@@ -186,9 +186,14 @@ await play({
     assert.equal(await amount.getAttribute('aria-invalid'), 'false')
 
     await page.getByLabel('Recipient').fill(friend)
+    await page.getByLabel('Reference').fill('rent')
     await page.getByRole('link', { name: 'Swap' }).press('Enter')
     await page.getByLabel('Amount From Brindle').waitFor()
-    assert.deepEqual([await amount.inputValue(), await page.getByLabel('Recipient on Ashgrove').inputValue()], ['12.3450', ''])
+    assert.deepEqual(
+      [await amount.inputValue(), await page.getByLabel('Recipient on Ashgrove').inputValue()],
+      ['12.3450', friend],
+    )
+    assert.equal(await page.getByLabel('Reference').inputValue(), 'rent')
     await page.keyboard.press('Enter')
     await page.getByLabel('Amount From Ashgrove').waitFor()
   },

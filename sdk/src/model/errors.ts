@@ -45,6 +45,16 @@ export class UnconfirmedError extends TrestleError {
   }
 }
 
+/** A wallet's transaction is in a block, and failed there. A reorg could still run it again. */
+export class RevertedError extends UnconfirmedError {
+  override name = 'RevertedError'
+
+  constructor(tx: string, block: string, cause?: string) {
+    super(undefined)
+    this.message = `Transaction ${tx} failed in ${block}${cause ? `, because ${cause}` : ''}. It moved no tokens. Try again with the same reference.`
+  }
+}
+
 /** The end in service is not one that the deployment lists. Get the new deployment file from the bridge's operator. */
 export class MovedError extends RefusedError {
   override name = 'MovedError'

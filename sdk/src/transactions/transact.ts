@@ -1,15 +1,14 @@
 // The one loop that sends: at each block, stop if the ledger shows the effect, and otherwise send what is due.
-import { type Address, decodeErrorResult } from 'viem'
+import type { Address } from 'viem'
 import { estimateGas } from 'viem/actions'
 import type { Ledger, Payer, Trestle } from '../client.ts'
-import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from '../generated/abi.ts'
 import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { nextTick } from '../plumbing/poll.ts'
-import { revertData } from '../plumbing/torn.ts'
 import { type Head, readHead, refuseWith } from '../reading/head.ts'
 import { accountOf, type Signer } from './account.ts'
 import type { Attempts, Job, Step } from './job.ts'
 import { KeyNonces } from './key.ts'
+import { lacksCoin, revertReason } from './reverts.ts'
 import { WalletNonces } from './wallet.ts'
 
 /** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */
@@ -108,17 +107,6 @@ async function gasFor(ledger: Ledger, account: Address, step: Step, head: Head):
         }),
       )
     }
-    throw cause
-  }
-}
-
-export function revertReason(error: unknown): string | undefined {
-  const data = revertData(error)
-  if (!data) return undefined
-  try {
-    const { errorName, args = [] } = decodeErrorResult({ abi: [...vaultAbi, ...minterAbi, ...referencesAbi, ...dollarAbi], data })
-    return `${errorName}(${args.join(', ')})`
-  } catch {
-    return data
+    throw lacksCoin(cause, account, ledger.name) ?? cause
   }
 }

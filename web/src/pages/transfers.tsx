@@ -1,6 +1,6 @@
-import { type AsOf, exportUrl, type TransferFilter } from '@trestle/sdk'
+import { type AsOf, cleanReference, exportUrl, type TransferFilter } from '@trestle/sdk'
 import type { VNode } from 'preact'
-import { useContext } from 'preact/hooks'
+import { useContext, useEffect } from 'preact/hooks'
 import { addressProblem } from '../address.ts'
 import { Export } from '../explorer/export.tsx'
 import { Filters } from '../explorer/filters.tsx'
@@ -9,6 +9,8 @@ import { choicesOf, filterOf, useTransfers } from '../explorer/query.ts'
 import { TransferTable } from '../explorer/table.tsx'
 import { isHash, linkFor, searchLink } from '../links.ts'
 import { Await, Empty, Heading, Notice, Pruned, UpTo } from '../parts/states.tsx'
+import { asGenerated } from '../send/drafts.ts'
+import { nameStray } from '../stray.ts'
 import { Visit } from '../visit.ts'
 
 /** The newest transfers: all of them, or those of an address or a reference. */
@@ -17,7 +19,8 @@ export function TransfersPage({ search, query }: { search: string; query: URLSea
   const filter = filterOf(search, choices)
   const mistake = mistakeIn(search.trim())
   const isReversed = choices.to !== '' && choices.from > choices.to
-  const subject = filter.ref ? `With the reference “${search}”` : `Sent or received by ${search}`
+  const reference = cleanReference(search) ? `the reference “${search}”` : `a reference of ${nameStray([...search][0] ?? '')}`
+  const subject = filter.ref ? `With ${reference}` : `Sent or received by ${search}`
   return (
     <>
       <Heading title={search ? 'Search results' : 'Transfers'}>
@@ -57,7 +60,7 @@ function mistakeIn(text: string): VNode | string | undefined {
   if (!/^0x\S{20,80}$|^[0-9a-f]{36,80}$/i.test(text) || isHash(text)) return undefined
   if (digits.length <= 55) return addressProblem(text)
   const [stray] = /[^0-9a-f]/iu.exec(digits) ?? []
-  if (stray) return `That has “${stray}” in it, and a transaction's hash has only 0 to 9 and a to f.`
+  if (stray) return `That has ${nameStray(stray)} in it, and a transaction's hash has only 0 to 9 and a to f.`
   return `A transaction's hash is 0x and 64 characters, and that has ${digits.length}.`
 }
 
@@ -89,6 +92,7 @@ function Results({ filter, isMistaken, cursors }: Search & { cursors: string[] }
 }
 
 function Nothing({ filter, isMistaken, asOf }: Search & { asOf: AsOf }): VNode {
+  const generated = asGenerated(filter.ref ?? '')
   if (!Object.values(filter).some(Boolean)) {
     return (
       <Empty title="No transfers yet" icon="forward">
@@ -100,6 +104,16 @@ function Nothing({ filter, isMistaken, asOf }: Search & { asOf: AsOf }): VNode {
     <Empty title={isMistaken && filter.ref ? 'No match as a reference' : 'No transfers match'}>
       There are none <UpTo asOf={asOf} />, and this page keeps looking.{' '}
       {filter.ref && 'A reference has to match exactly, capitals and spaces included.'}
+      {generated && generated !== filter.ref && <Redirect reference={generated} />}
     </Empty>
   )
+}
+
+/** Goes on to the search for a reference, with the same filters, once that has a match. */
+function Redirect({ reference }: { reference: string }): null {
+  const isFound = !!useTransfers({ ref: reference, limit: 1 }).data?.transfers.length
+  useEffect(() => {
+    if (isFound) location.replace(searchLink(reference) + location.hash.replace(/^[^?]*/, ''))
+  }, [isFound])
+  return null
 }

@@ -1,5 +1,6 @@
 // Amounts as people type them. Many phones' keypads have a comma and no point, so either marks the decimals.
 import type { Amount } from '@trestle/sdk'
+import { nameStray } from '../stray.ts'
 
 /** Much of the world writes a thousand as 1.000, and the rest as 1,000. */
 const isAmbiguous = (text: string): boolean => /^0*[1-9]\d*[.,]\d{3}$/.test(text)
@@ -8,8 +9,8 @@ const isAmbiguous = (text: string): boolean => /^0*[1-9]\d*[.,]\d{3}$/.test(text
 function flawOf(text: string): string {
   const example = 'Enter an amount such as 1250.50 or 1250,50'
   if (/^[-−]/.test(text)) return 'An amount cannot be negative.'
-  const [stray] = /[^\d.,\s'’]+/u.exec(text) ?? []
-  if (stray) return `${example}, without “${stray}”.`
+  const [stray] = /[\p{L}\p{S}]+|[^\d.,\p{Zs}'’]/u.exec(text) ?? []
+  if (stray) return `${example}, without ${nameStray(stray)}.`
   if (/^\d*[.,]\d{7,}$/.test(text)) return 'An amount has at most six decimals.'
   if (/^\d{13,}([.,]\d*)?$/.test(text)) return 'That amount is too large.'
   return /\d/.test(text) ? `${example}, with nothing between the thousands.` : `${example}.`

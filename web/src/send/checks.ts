@@ -16,10 +16,13 @@ import { type Found, lookUpAttempt } from './settle.ts'
 export async function checkQuote(site: Site, order: Attempt['order'], shownRatio?: Schemas['Ratio']): Promise<void> {
   const { direction, amount } = order
   const data = await quote({ api, deployment: site }, order).catch((error) => {
-    throw new RefusedError(`Nothing was sent, because there is no quote for this payment. ${describe(error)}`)
+    throw new RefusedError(`Nothing was sent, because there is no quote for this payment. ${describe(error)}`, {
+      code: error.code,
+    })
   })
   const objection = data.paused ? 'The bridge is paused.' : Object.values(quoteProblems({ data }, direction)).find(Boolean)
-  if (objection) throw new RefusedError(`Nothing was sent. ${objection}`)
+  const code = data.paused ? 'paused' : data.recipient_refused ? 'recipient_blocked' : 'would_expire'
+  if (objection) throw Object.assign(new RefusedError(`Nothing was sent. ${objection}`, { code }), { asOf: data.as_of })
   const arrives = direction === 'payouts' ? shareOf(amount, data.ratio) : amount
   if (toUnits(arrives) < toUnits(shareOf(amount, shownRatio))) {
     throw new RefusedError(`Nothing was sent, because it would pay only ${dollars(arrives)}. Check the new terms and try again.`)
@@ -83,5 +86,5 @@ export async function issuerStop(site: Site, connection: Connection, direction: 
 
 export async function checkIssuer(site: Site, connection: Connection, direction: Direction): Promise<void> {
   const stop = await issuerStop(site, connection, direction)
-  if (stop) throw new RefusedError(stop)
+  if (stop) throw new RefusedError(stop, { code: 'sender_blocked' })
 }

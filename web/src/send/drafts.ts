@@ -116,3 +116,12 @@ export function newReference(): string {
   const letters = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => '0123456789ABCDEFGHJKMNPQRSTVWXYZ'[byte % 32])
   return letters.join('').replace(/(.{4})(?=.)/g, '$1-')
 }
+
+/** Returns a text as {@link newReference} would have written it, if it has that form in any case. */
+export function asGenerated(text: string): string | undefined {
+  const groups = /^(\w{4})[- ]?(\w{4})[- ]?(\w{4})$/.exec(text.trim().toUpperCase())
+  return groups?.slice(1).join('-')
+}
+
+/** How often this browser has tried a payment, in all tabs. */
+export const countAttempts = (payment: Attempt): number => loadAttempts().filter((each) => isSamePayment(each, payment)).length

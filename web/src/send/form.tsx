@@ -1,26 +1,26 @@
-import { type Direction, UnconfirmedError } from '@trestle/sdk'
+import type { Direction } from '@trestle/sdk'
 import type { VNode } from 'preact'
-import { useState } from 'preact/hooks'
+import { useEffect, useRef, useState } from 'preact/hooks'
 import type { Site } from '../data.ts'
 import { destinationName, dollars, routes, shorten, sourceName } from '../format.ts'
-import { withQuery } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
 import { StopWaiting } from '../parts/stop.tsx'
 import { unlessStopped, useTask } from '../task.ts'
 import { switchLedger, type Wallet } from '../wallet.ts'
-import { writeAmount } from './amount.ts'
 import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
 import { type Entry, Field, GasSwitch, Submit } from './controls.tsx'
-import { type Attempt, draftOf, newReference, newSinceOf } from './drafts.ts'
+import { type Attempt, newReference, newSinceOf, updatePayment } from './drafts.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
 import { Failure, Resumed, Twin } from './notices.tsx'
 import { OpenPayments, UnseenPayments } from './open-payments.tsx'
 import { useOrder } from './order.ts'
+import { isAnswered, isLifted, mayBePaid } from './outdated.ts'
 import { type Payment, payWithGas, payWithoutGas } from './pay.ts'
 import type { Fields } from './problems.ts'
-import { NotSponsoredError, useSponsorship } from './sponsor.ts'
+import { useSponsorship } from './sponsor.ts'
 import { Terms } from './terms.tsx'
+import { useTexts } from './texts.ts'
 import { useTwins } from './twins.ts'
 
 type Props = {
@@ -35,17 +35,14 @@ type Props = {
   closure?: string
 }
 
-const fieldsOf = ({ order }: Attempt): Fields => ({ ...order, amount: writeAmount(order.amount) })
-
 export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
-  const [draft] = useState(() => draftOf(direction, resumed, amount))
-  // The reference that is known to be new since some time: the form's own, or one of which the visitor has said so.
-  const [fresh, setFresh] = useState(() => ({ reference: newReference(), newSince: new Date().toISOString() }))
-  const [fields, setFields] = useState<Fields>(draft ? fieldsOf(draft) : { amount, to: '', reference: fresh.reference })
+  const texts = useTexts(direction, resumed, amount)
+  const { draft, fields, fresh } = texts
   const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
   const [isChecked, setChecked] = useState(false)
   const [wantsSponsor, setWantsSponsor] = useState(true)
   const task = useTask()
+  const [element, lastAttempt] = [useRef<HTMLFormElement>(null), useRef<Attempt>(undefined)]
 
   const [{ connection }, source] = [wallet, site[routes[direction].from]]
   const sender = useSender(site, direction, connection)
@@ -62,6 +59,10 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   const twins = useTwins(order)
   const problemOf = (name: keyof Fields): string | undefined => mistakes[name] ?? objections[name]
   const stop = closure ?? (funds.data?.issuerStop && 'Stopped by the issuer')
+  useEffect(() => {
+    const isClear = terms.error === undefined && !terms.data?.paused && !stop && !objections.amount && !objections.to
+    if (terms.data && isClear && isLifted(task.error, terms.data)) task.dismiss()
+  }, [terms.data])
 
   async function pay(sender: Sender, how: typeof payWithGas, signal: AbortSignal, report: Payment['report']): Promise<void> {
     const checks = Promise.all([
@@ -82,7 +83,10 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     }
     checkOwner(attempt)
     if (twins.stop(attempt)) return
+    lastAttempt.current = attempt
     const { tx, repeat } = await how({ site, sender, attempt, signal, report })
+    if (!element.current) return updatePayment(attempt, { isUnseen: true }) // The visitor has gone to another page.
+    texts.forget()
     location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
   }
 
@@ -97,7 +101,9 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     setChecked(true)
     const wrong = (['amount', 'to', 'reference'] as const).find(problemOf)
     if (wrong) document.getElementById(wrong)?.focus()
-    else if (!stop) task.run('Checking…', (signal, report) => pay(sender, how, signal, report))
+    if (wrong || stop) return
+    texts.keep()
+    task.run('Checking…', (signal, report) => pay(sender, how, signal, report))
   }
 
   function submit(event: SubmitEvent): void {
@@ -105,22 +111,19 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     advance(isSponsored ? payWithoutGas : payWithGas, (event.submitter as HTMLButtonElement | null)?.value)
   }
 
-  function payGasInstead(): void {
-    setWantsSponsor(false)
-    advance(payWithGas)
+  function paySponsored(isOn: boolean): void {
+    setWantsSponsor(isOn)
+    advance(isOn ? payWithoutGas : payWithGas)
   }
 
   function takeForNew(newSince: string): void {
-    setFresh({ reference: order.reference, newSince })
+    texts.takeForNew(newSince)
     task.dismiss()
   }
 
   function edit(name: keyof Fields, value: string): void {
-    setFields({ ...fields, [name]: value })
-    // The form is no longer the link's, so a reload must not bring that back, and opening the link again must.
-    if (name === 'amount' && location.hash.includes('?')) history.replaceState(null, '', withQuery(location.hash, { amount: '' }))
-    const mayBePaid = task.error instanceof UnconfirmedError || task.error instanceof NotSponsoredError
-    if (!mayBePaid) task.dismiss()
+    texts.edit(name, value)
+    if (!mayBePaid(task.error)) task.dismiss()
   }
 
   const entry = (name: keyof Fields): Entry => ({
@@ -135,10 +138,10 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   const action = stop ?? `${verb} ${problemOf('amount') ? '' : exchange()}`
 
   return (
-    <form class="send" onSubmit={submit} noValidate>
+    <form class="send" ref={element} onSubmit={submit} noValidate>
       <UnseenPayments />
       <Resumed draft={draft} reference={order.reference} verb={verb} />
-      <Legs direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} />
+      <Legs direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} onSwap={texts.swap} />
       <Field
         {...entry('to')}
         label={`Recipient on ${destinationName(direction)}`}
@@ -154,8 +157,10 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
         isSponsored={isSponsored}
       />
       {funds.data?.issuerStop && <Notice tone="warn">{funds.data.issuerStop}</Notice>}
-      {twins.shown && <Twin twin={twins.shown} onResume={(twin) => setFields(fieldsOf(twin))} onSeparate={twins.separate} />}
-      {task.error !== undefined && <Failure error={task.error} onPayGas={payGasInstead} onNew={takeForNew} />}
+      {twins.shown && <Twin twin={twins.shown} onResume={texts.resume} onSeparate={twins.separate} />}
+      {task.error !== undefined && !isAnswered(task.error, lastAttempt.current) && (
+        <Failure error={task.error} canBeSponsored={canBeSponsored} onSponsored={paySponsored} onNew={takeForNew} />
+      )}
       {connection ? (
         <Submit busy={task.busy} isOff={!!stop && !!sender}>
           {sender ? action : `Switch wallet to ${sourceName(direction)}`}

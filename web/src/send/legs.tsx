@@ -2,20 +2,23 @@ import { type Amount, answer, type Direction, toUnits } from '@trestle/sdk'
 import type { VNode } from 'preact'
 import { api, type Live, useLive } from '../data.ts'
 import { dollars, routes, tokenNames } from '../format.ts'
-import { formLink, withQuery } from '../links.ts'
 import { AddToken } from '../parts/add-token.tsx'
 import { Chain } from '../parts/chain.tsx'
 import { Icon } from '../parts/icon.tsx'
 import { writeAmount } from './amount.ts'
 import { type Entry, Input, Problem } from './controls.tsx'
 import type { Funds } from './funds.ts'
+import { swapLink } from './texts.ts'
 
-type Props = { direction: Direction; entry: Entry; funds: Live<Funds>; arrives?: Amount }
+type Props = { direction: Direction; entry: Entry; funds: Live<Funds>; arrives?: Amount; onSwap(): void }
 
 /** What leaves one ledger and what arrives on the other, with the link that swaps the two. */
-export function Legs({ direction, entry, funds, arrives }: Props): VNode {
+export function Legs({ direction, entry, funds, arrives, onSwap }: Props): VNode {
   const { from, to } = routes[direction]
-  const swapped = withQuery(formLink(direction === 'deposits' ? 'payouts' : 'deposits'), { amount: entry.value })
+  function swap(event: MouseEvent): void {
+    event.preventDefault()
+    if (!entry.isLocked) onSwap()
+  }
   return (
     <div class="legs">
       <div class="leg from">
@@ -40,10 +43,10 @@ export function Legs({ direction, entry, funds, arrives }: Props): VNode {
       <a
         id="swap"
         class="swap"
-        href={swapped}
+        href={swapLink(direction)}
         aria-label="Swap From and To"
         aria-disabled={entry.isLocked}
-        onClick={(event) => entry.isLocked && event.preventDefault()}
+        onClick={swap}
       >
         <Icon name="swap" />
       </a>

@@ -1,5 +1,5 @@
 // What the form says about earlier attempts, and about the last one.
-import { MayHaveArrivedError } from '@trestle/sdk'
+import { MayHaveArrivedError, RefusedError } from '@trestle/sdk'
 import type { VNode } from 'preact'
 import { resumeLink } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
@@ -42,9 +42,9 @@ export function Twin({
   )
 }
 
-type FailureProps = { error: unknown; onPayGas(): void; onNew(since: string): void }
+type FailureProps = { error: unknown; canBeSponsored: boolean; onSponsored(isOn: boolean): void; onNew(since: string): void }
 
-export function Failure({ error, onPayGas, onNew }: FailureProps): VNode {
+export function Failure({ error, canBeSponsored, onSponsored, onNew }: FailureProps): VNode {
   if (error instanceof MayHaveArrivedError) {
     return (
       <Notice tone="warn">
@@ -57,11 +57,25 @@ export function Failure({ error, onPayGas, onNew }: FailureProps): VNode {
       </Notice>
     )
   }
+  if (error instanceof RefusedError && error.code === 'insufficient_gas') {
+    return (
+      <Notice tone="warn">
+        Nothing was sent. {error.message}{' '}
+        {canBeSponsored ? (
+          <button type="button" onClick={() => onSponsored(true)}>
+            Send without gas
+          </button>
+        ) : (
+          'Add some to your wallet, and try again.'
+        )}
+      </Notice>
+    )
+  }
   if (!(error instanceof NotSponsoredError)) return <Notice tone="bad">{explain(error)}</Notice>
   return (
     <Notice tone="warn">
       {error.message} You can try again, or{' '}
-      <button type="button" onClick={onPayGas}>
+      <button type="button" onClick={() => onSponsored(false)}>
         pay the gas yourself
       </button>
       . With the same reference and account, it cannot be paid twice.

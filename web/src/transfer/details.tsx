@@ -5,7 +5,7 @@ import { resumeLink, txLink } from '../links.ts'
 import { AddToken } from '../parts/add-token.tsx'
 import { Route } from '../parts/chain.tsx'
 import { Badge, Notice, useTitle } from '../parts/states.tsx'
-import { type Attempt, isSameAddress, loadAttempts, updatePayment } from '../send/drafts.ts'
+import { type Attempt, countAttempts, isSameAddress, loadAttempts, updatePayment } from '../send/drafts.ts'
 import { closeIfFinal } from '../send/settle.ts'
 import { labelOf, secondsTaken, summaryOf } from '../story.ts'
 import { Visit } from '../visit.ts'
@@ -39,6 +39,12 @@ export function Details({ transfer: shown, asOf, repeat }: { transfer: Transfer;
       {behind && <Notice tone="warn">This may be out of date, and a reorg may have undone it.</Notice>}
       {repeat && (
         <Notice tone="busy">That reference had been paid already, so nothing more was sent. This is its transfer.</Notice>
+      )}
+      {!repeat && attempt && transfer.id && countAttempts(attempt) > 1 && (
+        <Notice tone="busy">
+          This browser sent the reference {attempt.order.reference} more than once, perhaps in another tab. That is one payment,
+          and this is its only transfer.
+        </Notice>
       )}
       <div class="heading receipt">
         <p>
