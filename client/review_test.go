@@ -3,8 +3,6 @@ package client
 import (
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -30,7 +28,7 @@ func TestAReviewFollowsWhatVersion1Paid(t *testing.T) {
 	}
 }
 
-func TestRecentSendersSeesEachTransferOnce(t *testing.T) {
+func TestConcurrentBatchesShareAnApproval(t *testing.T) {
 	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
 		w.config.Trouble = func(err error) { w.t.Errorf("batches that share an approval report: %v", err) }
 		const batches = 1 + bridge.MaxPageChunks*protocol.ChunkSize/MaxBatch
@@ -47,14 +45,6 @@ func TestRecentSendersSeesEachTransferOnce(t *testing.T) {
 		}
 		for range batches {
 			must.NoError(w.t, <-sent)
-		}
-		seen := 0
-		senders := must.Get(w.RecentSenders(w.ctx, protocol.Deposits, func(ref common.Hash, _ Payment) bool {
-			seen++
-			return ref == Number("s", 0).Ref()
-		}))
-		if seen != batches*MaxBatch || !senders[alice.Address()] {
-			w.t.Errorf("it saw %d transfers, and found %v", seen, senders)
 		}
 	})
 }

@@ -80,20 +80,3 @@ func TestEachTransferOfVersion1ShowsHowItEnded(t *testing.T) {
 		t.Errorf("the debts are said to be paid by %s and %s", got[0].Destination.Hash, got[1].Destination.Hash)
 	}
 }
-
-func TestASearchOfAllSendersCoversVersion1(t *testing.T) {
-	t.Parallel()
-	w, _ := takenOver(t)
-	c := dialed(t, w.World, served(t, w.Ashgrove))
-	for _, direction := range protocol.Directions {
-		for text, want := range map[string]bool{"single": true, "b": true, "new": false} {
-			order := oldOrder(direction, text)
-			got, err := c.AllSenders(t.Context(), direction, func(ref common.Hash, paid Payment) bool {
-				return ref == order.Ref() && paid.To == order.To && paid.Amount == order.Amount
-			})
-			if err != nil || got[alice.Address()] != want {
-				t.Errorf("%q of the %s gives %v, %v", text, direction, got, err)
-			}
-		}
-	}
-}

@@ -23,10 +23,8 @@ type paying struct {
 	gateway                  gatewayFlags
 	earlier                  []string
 	burn, yes, dryRun, check bool
-	hasStopped, areNew       bool
-	isOnlyPayer              bool
+	areNew                   bool
 	newSince                 time.Time
-	api                      replicas
 	answers                  io.Reader
 }
 
@@ -37,21 +35,19 @@ func payCommand() *cobra.Command {
 		Short: "Pay each row of a CSV file once",
 		Long: `Pay each row of a CSV file once.
 
-FILE has the columns recipient, amount and reference. The command checks all of it, shows what is unpaid,
-and asks before it sends. It writes each row's result beside the file: payroll.csv gets payroll.results.csv.
-Running it again from the same account pays only what is unpaid, even after a crash or an edit.`,
+FILE has the columns recipient, amount, reference and payer, which has the address of the account that pays.
+The command checks all of it, shows what is unpaid, and asks before it sends. It writes each row's result
+beside the file: payroll.csv gets payroll.results.csv.
+Running it again pays only what is unpaid, even after a crash or an edit.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		return w.listProblems(p.run(ctx, w, args[0]))
 	})
 	flags := command.Flags()
-	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
+	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, for a file whose column direction says payouts")
 	p.gateway.register(command, "pay from the treasury of")
-	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
-	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay the rows that the earlier payer had, unless it has sent them, has a pending transaction, or is a gateway that may have them")
-	flags.BoolVar(&p.isOnlyPayer, "no-other-payer", false, "say that no other account has run the file, where the ledgers are too long to search")
-	p.api.register(flags)
-	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows whose recipient and amount the file had before under another reference")
+	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began: it must have paid or cancelled every row")
+	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows for whose recipients the file had other rows before")
 	registerNewSince(flags, &p.newSince, "what is unpaid")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
@@ -72,10 +68,7 @@ Running it again from the same account pays only what is unpaid, even after a cr
 
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
-	options.EarlierPayerStopped, options.NewPayments, options.NewSince = p.hasStopped, p.areNew, p.newSince
-	if options.NoOtherPayer = p.isOnlyPayer; len(p.api.orDefault()) > 0 {
-		options.Index = p.api.eachWithReference
-	}
+	options.NewPayments, options.NewSince = p.areNew, p.newSince
 	if w.file.CacheDir == "" {
 		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
 	}

@@ -41,9 +41,6 @@ func (r replicas) orDefault() replicas {
 	return strings.FieldsFunc(os.Getenv(apiVariable), func(c rune) bool { return c == ',' || c == ' ' })
 }
 
-// busyError is a replica's answer that it has been asked too often.
-type busyError struct{ error }
-
 // get passes the first answer to read. It goes on to the next replica if one is down, behind or busy.
 func (r replicas) get(ctx context.Context, path string, query url.Values, patience time.Duration, read func(io.Reader) error) error {
 	if r = r.orDefault(); len(r) == 0 {
@@ -96,8 +93,6 @@ func askReplica(ctx context.Context, target string, patience time.Duration, read
 	}
 	if err = errors.New(cmp.Or(problem.Detail, "the API answered "+response.Status)); response.StatusCode == http.StatusUnprocessableEntity {
 		return false, usageError(err)
-	} else if response.StatusCode == http.StatusTooManyRequests {
-		return true, busyError{err}
 	}
 	return true, err
 }

@@ -60,18 +60,18 @@ func (w *world) paidBy(payer common.Address, staff []employee) (paid []employee)
 	return paid
 }
 
-func plainPayroll(staff []employee) []byte {
-	text := []byte("recipient,amount,reference\n")
+func plainPayroll(payer common.Address, staff []employee) []byte {
+	text := []byte("recipient,amount,reference,payer\n")
 	for _, e := range staff {
-		text = fmt.Appendf(text, "%s,%s,José %d\n", e.address(), e.wage(), e)
+		text = fmt.Appendf(text, "%s,%s,José %d,%s\n", e.address(), e.wage(), e, payer)
 	}
 	return text
 }
 
-func resavedPayroll(staff []employee) []byte {
-	text := []byte("\ufeffWages;;\r\n;;\r\nReference;AMOUNT;Recipient\r\n")
+func resavedPayroll(payer common.Address, staff []employee) []byte {
+	text := []byte("\ufeffWages;;\r\n;;\r\nReference;AMOUNT;Recipient;Payer\r\n")
 	for _, e := range slices.Backward(staff) {
-		text = fmt.Appendf(text, "Jose\u0301 %d ;%s;%s\r\n", e, strings.ReplaceAll(e.wage().String(), ".", ","), e.address())
+		text = fmt.Appendf(text, "Jose\u0301 %d ;%s;%s;%s\r\n", e, strings.ReplaceAll(e.wage().String(), ".", ","), e.address(), payer)
 	}
 	return text
 }
@@ -97,7 +97,8 @@ func TestAPayrollThatIsKilledAndEditedPaysEachRowOnce(t *testing.T) {
 			return w.trestle(slices.Concat([]string{"pay", path}, route, flags)...)
 		}
 		path, staff, before := filepath.Join(t.TempDir(), "wages.csv"), employees((i+1)*100_000, rows), deposited()
-		w.must(os.WriteFile(path, plainPayroll(staff), 0o600))
+		payer := []common.Address{w.alice.Address(), scenario.Treasury}[i]
+		w.must(os.WriteFile(path, plainPayroll(payer, staff), 0o600))
 		pay(path).Expect(2, "unpaid", "The fees are", "--yes")
 
 		killed := pay(path, "--yes")
@@ -110,11 +111,11 @@ func TestAPayrollThatIsKilledAndEditedPaysEachRowOnce(t *testing.T) {
 		w.must(killed.Process.Kill())
 		t.Logf("killed with %d rows on the ledger: %v", deposited()-before, killed.Finish())
 
-		removed := w.paidBy([]common.Address{w.alice.Address(), scenario.Treasury}[i], staff)[:10]
+		removed := w.paidBy(payer, staff)[:10]
 		edited := slices.DeleteFunc(employees(int(staff[0]), rows+25), func(e employee) bool { return slices.Contains(removed, e) })
-		w.must(os.WriteFile(path, resavedPayroll(edited), 0o600))
+		w.must(os.WriteFile(path, resavedPayroll(payer, edited), 0o600))
 		elsewhere := filepath.Join(t.TempDir(), "copy.csv")
-		w.must(os.WriteFile(elsewhere, resavedPayroll(edited), 0o600))
+		w.must(os.WriteFile(elsewhere, resavedPayroll(payer, edited), 0o600))
 		for _, path := range []string{path, elsewhere} {
 			w.trestle(append([]string{"pay", path, "--yes"}, routes[1-i]...)...).Expect(2, "another payer", "--earlier-payer")
 		}

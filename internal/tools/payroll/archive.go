@@ -23,15 +23,9 @@ func (r *Run) begin(ctx context.Context) error {
 	if len(unpaid) == 0 {
 		return r.saveFirst()
 	}
-	if err := r.readSigns(ctx); err != nil { // The question may have waited for hours.
-		return err
-	}
-	recent, err := r.recentPayers(ctx)
-	if err != nil {
-		return err
-	}
 	lock := flock.New(filepath.Join(r.Archive, "lock"))
-	if err = os.MkdirAll(r.Archive, 0o700); err == nil {
+	err := os.MkdirAll(r.Archive, 0o700)
+	if err == nil {
 		_, err = lock.TryLockContext(ctx, 50*time.Millisecond)
 	}
 	if err != nil {
@@ -41,10 +35,6 @@ func (r *Run) begin(ctx context.Context) error {
 
 	past, err := r.readHistory()
 	if err != nil {
-		return err
-	}
-	past.addSenders(recent)
-	if err := r.checkPayers(past); err != nil {
 		return err
 	}
 	if problems, err := r.doubts(ctx, past, unpaid); err != nil {

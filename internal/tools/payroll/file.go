@@ -22,7 +22,7 @@ const (
 	MaxBytes = 256 << 20
 )
 
-// The columns, as indexes of a table's Columns. A payroll need not have the last two.
+// The columns, as indexes of a table's Columns. A payroll need not have the last.
 const (
 	recipientColumn = iota
 	amountColumn
@@ -49,7 +49,11 @@ func Load(path string) ([]*Row, error) {
 	if err != nil {
 		return nil, refuse("%w", err)
 	}
-	return parse(text)
+	rows, err := parse(text)
+	if err == nil && rows[0].named.Address == (common.Address{}) {
+		return nil, errNoPayer(path)
+	}
+	return rows, err
 }
 
 func parse(text []byte) ([]*Row, error) {
@@ -127,7 +131,7 @@ func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	return row, err
 }
 
-// namedPayer reads the optional columns. One counts if any of its cells is an address or a direction, since a file may use the name for something else.
+// namedPayer reads the columns payer and direction. One counts if any of its cells is an address or a direction, since a file may use the name for something else.
 func namedPayer(table *sheet.Table, lines []sheet.Row) (_ *Payer, settings []setting) {
 	find := func(column int, counts func(string) bool) string {
 		at := table.Optional(columnNames[column])
@@ -140,14 +144,11 @@ func namedPayer(table *sheet.Table, lines []sheet.Row) (_ *Payer, settings []set
 		return ""
 	}
 	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
-	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), protocol.Direction(find(directionColumn, isDirection))}
-	if payer == (Payer{}) {
-		return nil, settings
-	}
+	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), cmp.Or(protocol.Direction(find(directionColumn, isDirection)), protocol.Deposits)}
 	return &payer, settings
 }
 
-// setting is a cell of an optional column that speaks for the whole file.
+// setting is a cell that speaks for the whole file.
 type setting struct {
 	name, text  string
 	column, row int

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/sheet"
 	"trestle.example/trestle/transfer"
@@ -28,12 +29,12 @@ var expand = strings.NewReplacer("ANA", ana, "BEN", ben).Replace
 
 // savedForms all hold the same two payments.
 var savedForms = map[string]string{
-	"clean":             header + "ANA,1250.5,José 1\nBEN,7,007\n",
+	"clean":             header + "ANA,1250.5,José 1\nBEN,7.00,007\n",
 	"Excel":             "\ufeffRecipient,Amount,Reference\r\nANA,\"$1,250.50 \",José 1\r\nBEN,$7.00 ,'007\r\n,,\r\n",
 	"German Excel":      "sep=;\r\nLöhne, \"Januar\";;\r\n;;\r\nREFERENCE;Name;AMOUNT;recipient\r\nJosé 1;M\xfcller;1.250,50;ANA\r\n\r\n007;\"a\r\nb\";7,00;BEN",
 	"French tabs":       "\tamount\treference\trecipient\n\t1\u202f250,5\tJose\u0301\u00a01 \tANA\n\t7\t\u200b007\tBEN\n",
-	"Macintosh":         "recipient,amount,reference\rANA,1250.5,José 1\rBEN,7,007\r",
-	"typed":             "recipient, amount, reference\n ANA , 1250.500000, José 1,\n" + strings.ToLower(ben) + ", 7, 007,\n",
+	"Macintosh":         "recipient,amount,reference\rANA,1250.5,José 1\rBEN,7.00,007\r",
+	"typed":             "recipient, amount, reference\n ANA , 1250.500000, José 1,\n" + strings.ToLower(ben) + ", 7.0, 007,\n",
 	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50,\n007,BEN,7,50\n",
 	"a column left out": "reference,recipient,amount,note\nJosé 1,ANA,1250.50\n007,BEN,7,late\n",
 }
@@ -44,7 +45,7 @@ func written(t testing.TB, path, text string) string {
 }
 
 func load(t testing.TB, text string) ([]*Row, error) {
-	return Load(written(t, filepath.Join(t.TempDir(), "wages.csv"), text))
+	return parse(must.Get(fsutil.ReadText(written(t, filepath.Join(t.TempDir(), "wages.csv"), text))))
 }
 
 func paymentsOf(rows []*Row) (text string) {
@@ -55,7 +56,7 @@ func paymentsOf(rows []*Row) (text string) {
 }
 
 func TestAFileMeansTheSameHoweverItIsSaved(t *testing.T) {
-	want := expand(strings.TrimPrefix(savedForms["clean"], header))
+	want := expand("ANA,1250.5,José 1\nBEN,7,007\n")
 	for name, text := range savedForms {
 		if rows, err := load(t, text); paymentsOf(rows) != want {
 			t.Errorf("%s gives %q, %v", name, paymentsOf(rows), err)
@@ -154,8 +155,8 @@ func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *
 		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,80,102,Ben":   true,
 		"recipient,amount,tax,reference\nANA,200,180.00,a":                   false,
 		first + "room\nANA,a,\"200\",101\nBEN,b,100,\"102\"":                 false,
-		"recipient,amount,reference,note\nANA,200,101,":                      false,
-		"recipient,amount,reference,payer\nANA,200,101,BEN":                  false,
+		"recipient,amount,reference,note\nANA,200,101,\nBEN,100,102,":        false,
+		"recipient,amount,reference,payer\nANA,200,101,BEN\nBEN,100,102,BEN": false,
 		"recipient,amount,reference,note\nANA,2500,50,a\nBEN,1830,75,b":      true,
 		"recipient,amount,reference,note\nANA,2500,50,a\nBEN,1830,b,":        true,
 		"recipient,amount,reference,name\nANA,2500,1,Ana\nBEN,1830,2,Ben":    false,
@@ -171,6 +172,29 @@ func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *
 			expectRefusal(t, err, "may be one amount")
 		} else if err != nil {
 			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestAReferenceThatMayBeTheRestOfItsAmountIsRefusedWithBothReadings(t *testing.T) {
+	for rows, readings := range map[string]string{
+		"ANA,2,500":                       "2,500 may be one amount, 2500, or the amount 2 with 500 in the column reference",
+		"ANA,2,500\nBEN,1,830":            "one amount, 1830, or the amount 1 with 830",
+		"ANA,12,000\nBEN,950,wage":        "one amount, 12000, or the amount 12 with 000",
+		"ANA,900,1\nBEN,800,2\nBEN,2,500": "row 4: 2,500 may be one amount",
+		"ANA,2500,50":                     "one amount, 2500.50, or the amount 2500 with 50",
+		"ANA,2500,50\nBEN,950.00,wage":    "one amount, 2500.50",
+
+		"ANA,2.00,500": "", "ANA,2,\"500\"": "", "ANA,900,7": "", "ANA,20,1001\nBEN,30,4711": "", "ANA,900,101\nBEN,800,305": "",
+		"ANA,20,102\nBEN,30,101\nBEN,40,104\nANA,50,105": "", "ANA,20,001\nBEN,30,002": "", "ANA,900,9\nBEN,800,10\nANA,700,11": "",
+		"ANA,2500,17\nBEN,1830.50,42": "",
+	} {
+		for _, text := range []string{header + rows, "recipient,amount,reference,payer\n" + strings.ReplaceAll(rows, "\n", ",BEN\n") + ",BEN"} {
+			if _, err := load(t, text); readings != "" {
+				expectRefusal(t, err, readings)
+			} else if err != nil {
+				t.Errorf("%q gives %v", text, err)
+			}
 		}
 	}
 }
@@ -223,7 +247,7 @@ func wages(first, count int) string {
 func BenchmarkLoad(b *testing.B) {
 	for _, count := range []int{10, 10_000, MaxRows} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			path := written(b, filepath.Join(b.TempDir(), "wages.csv"), header+wages(0, count))
+			path := written(b, filepath.Join(b.TempDir(), "wages.csv"), "payer,"+header+"BEN,"+strings.ReplaceAll(strings.TrimSpace(wages(0, count)), "\n", "\nBEN,"))
 			for b.Loop() {
 				must.Get(Load(path))
 			}

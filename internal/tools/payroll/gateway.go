@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
@@ -25,9 +26,6 @@ const gatewayWait = 10 * time.Second
 
 // cancelledDetail ends the Detail of a row that no run through that gateway will pay, whichever machine it is on.
 const cancelledDetail = " is cancelled; to pay the row after all, give it a new reference"
-
-// paidElsewhere is the reason with which a gateway of 47ddc915 failed a row that another account had sent.
-const paidElsewhere = "paid_elsewhere"
 
 // gateway has a company's treasury pay.
 type gateway struct {
@@ -113,7 +111,7 @@ func (g *gateway) findCorrections(ctx context.Context, direction protocol.Direct
 	for _, row := range cancelled {
 		row.Result = Pending
 	}
-	return forEach(ctx, cancelled, requestsAtOnce, func(ctx context.Context, row *Row) error {
+	return forEach(ctx, cancelled, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
 		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.Reference, Direction: direction})
@@ -157,7 +155,7 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 // SECURITY: until then the row is not offered, or a cancellation would free its reference only for the run to take it.
 func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows []*Row) error {
 	var mu sync.Mutex
-	err := forEach(ctx, rows, requestsAtOnce, func(ctx context.Context, row *Row) error {
+	err := forEach(ctx, rows, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
 		payment, err := g.client.Get(ctx, row.request)
@@ -185,27 +183,16 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 	return err
 }
 
-// cancelsAtOnce is high, because the gateway answers a cancellation only once that is final.
-const cancelsAtOnce = 128
+// requestsAtOnce bounds what is asked of a gateway row by row.
+const requestsAtOnce = 4
 
-func (g *gateway) withdraw(ctx context.Context, rows []*Row) error {
-	isOwn := func(row *Row) bool { return row.request == "" && paymentIn(row.Detail) != "" }
-	err := forEach(ctx, those(rows, isOwn), cancelsAtOnce, func(ctx context.Context, row *Row) error {
-		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
-		payment, err := g.client.Cancel(ctx, paymentIn(row.Detail))
-		if refusal, is := errors.AsType[*payments.Error](err); is && refusal.Code == payments.NotCancellable {
-			return nil
-		} else if err == nil {
-			// SECURITY: it has not failed, since the other account may have paid it.
-			row.setAside("the gateway's " + payment.ID + " is withdrawn, because another account is paying this file; run it again with --earlier-payer")
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("cancel the pending rows in the gateway at once, since this run could not: %w", err)
+func forEach(ctx context.Context, rows []*Row, ask func(context.Context, *Row) error) error {
+	requests, asking := errgroup.WithContext(ctx)
+	requests.SetLimit(requestsAtOnce)
+	for i := 0; i < len(rows) && asking.Err() == nil; i++ {
+		requests.Go(func() error { return ask(asking, rows[i]) })
 	}
-	return nil
+	return cmp.Or(requests.Wait(), ctx.Err())
 }
 
 func isUnpaid(status payments.Status) bool {
@@ -213,7 +200,23 @@ func isUnpaid(status payments.Status) bool {
 }
 
 func (g *gateway) failedBefore(row *Row, payment *payments.Payment) bool {
-	return payment.Status == payments.Failed && !g.wasOpen[row]
+	return payment.Status == payments.Failed && !g.wasOpen[row] && !isAnothersRow(row, payment)
+}
+
+// Until 47ddc915, a gateway failed a row as paid_elsewhere if another account had sent it, and named that account so.
+var otherSender = regexp.MustCompile(`run the payroll again with --earlier-payer (0x[[:xdigit:]]{40})`)
+
+// otherSenderIn returns the account that such a reason names, or the zero address.
+func otherSenderIn(text string) common.Address {
+	if found := otherSender.FindStringSubmatch(text); found != nil {
+		return common.HexToAddress(found[1])
+	}
+	return common.Address{}
+}
+
+// isAnothersRow reports whether a payment has failed because of an account whose references the run does not look up.
+func isAnothersRow(row *Row, payment *payments.Payment) bool {
+	return payment.Reason.Code == "paid_elsewhere" && !slices.Contains(row.run.Earlier, otherSenderIn(payment.Reason.Message))
 }
 
 func (g *gateway) note(row *Row, payment *payments.Payment) {
@@ -222,7 +225,7 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	if payment.Status == payments.Cancelled {
 		row.Detail = "the gateway's " + payment.ID + cancelledDetail
 	}
-	if payment.Reason.Code == paidElsewhere { // SECURITY: the row has not failed, and must not be paid another way.
+	if isAnothersRow(row, payment) { // SECURITY: the row has not failed, and must not be paid another way.
 		row.setAside(row.Detail)
 	} else if isUnpaid(payment.Status) {
 		row.Result = Failed

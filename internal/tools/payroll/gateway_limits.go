@@ -59,7 +59,7 @@ func (g *gateway) fitNew(ctx context.Context, direction protocol.Direction, rows
 		return nil
 	}
 	var needed atomic.Uint64
-	return forEach(ctx, rows, requestsAtOnce, func(ctx context.Context, row *Row) error {
+	return forEach(ctx, rows, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
 		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.Reference, Direction: direction})

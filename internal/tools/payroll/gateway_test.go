@@ -18,7 +18,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -112,6 +111,8 @@ func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
 		rows := fmt.Sprintf("%s,900,2027-01 ana\n%s,800,2027-01 ben\n%s,700,2027-01 cy\n", to(1), to(2), to(3))
 		o.refuses(rows, "another payer")
 		o.Earlier = []common.Address{clerk.Address()}
+		o.refuses(rows, "may still pay it")
+		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("2027-01 ben"), client.Text("2027-01 cy")))
 		o.refuses(strings.Replace(rows, "-01 cy", "-1 cy", 1), `was "2027-01 cy"`)
 		o.cancelInGateway("2027-01 ben")
 		finish := o.start(rows)
@@ -207,26 +208,6 @@ func TestWhatAGatewayHasSpentOrQueuedCountsOnce(t *testing.T) {
 	})
 }
 
-func TestNobodysWordEmptiesAnEarlierGatewaysQueue(t *testing.T) {
-	inOffice(t, func(o *office) {
-		byKey := o.Options
-		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
-		o.useGateway(1_000)
-		byGateway, release := o.Options, o.hold()
-		o.interrupt("ANA,5,a\n")
-		o.Options = byKey
-		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
-
-		o.Options = byGateway
-		o.cancelInGateway("a")
-		o.pay("ANA,5,a\n", Failed)
-		o.Options = byKey
-		release()
-		o.pay("ANA,5,a\n")
-		o.expectSent(1)
-	})
-}
-
 func TestARefusalFailsOnlyARowThatNoEarlierRequestMayCarry(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.daily = new(10 * dollar)
@@ -237,6 +218,22 @@ func TestARefusalFailsOnlyARowThatNoEarlierRequestMayCarry(t *testing.T) {
 		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Pending || run.Rows[1].Result != Failed {
 			o.t.Errorf("the run gives %v, %+v and %+v", err, run.Rows[0].Outcome, run.Rows[1].Outcome)
 		}
+	})
+}
+
+func TestARowThatTheGatewayHasRefusedIsPaidByALaterRun(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.daily = new(10 * dollar)
+		o.useGateway(1_000)
+		run := must.Get(o.plan("ANA,5,a\n"))
+		o.request("another program's", ben, 10, "other")
+		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Failed {
+			o.t.Errorf("the run gives %v and %+v", err, run.Rows[0].Outcome)
+		}
+		*o.daily, o.Route.(*gateway).account.APIKey.DailyAmount = 20*dollar, 20*dollar
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		o.pay("ANA,5,a\n")
+		o.expectSent(2)
 	})
 }
 
@@ -261,46 +258,12 @@ func TestAFailedRowThatWasPaidUnderANewReferenceIsNoticedWhenItComesBack(t *test
 	})
 }
 
-func TestAFailureSaysNothingOfALaterRunOfAnotherFile(t *testing.T) {
-	inOffice(t, func(o *office) {
-		byKey := o.Options
-		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
-		o.useGateway(1_000)
-		o.failInGateway("ANA,5,a\n")
-		o.hold()
-		o.moveToAnotherFolder()
-		o.interrupt("ANA,5,a\n")
-		o.Options = byKey
-		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
-		o.copyToAnotherFolder()
-		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
-	})
-}
-
 func TestARefusalDoesNotFailARowThatThisRunHasQueued(t *testing.T) {
 	row := &Row{Outcome: Outcome{Result: Pending}}
 	newGateway(nil, payments.Account{}).note(row, &payments.Payment{Progress: payments.Progress{Status: payments.Queued}})
 	if row.giveUp("the key lacks the scope pay"); row.Result != Pending {
 		t.Errorf("it is %s", row.Result)
 	}
-}
-
-func TestARunThatGoesOnDoesNotRenewAFailure(t *testing.T) {
-	inOffice(t, func(o *office) {
-		byKey := o.Options
-		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
-		o.useGateway(1_000)
-		first := must.Get(o.plan("ANA,5,a\n"))
-		must.NoError(o.t, first.begin(o.ctx))
-		first.Rows[0].Result = Failed
-		must.NoError(o.t, first.save())
-		o.hold()
-		o.moveToAnotherFolder()
-		o.interrupt("ANA,5,a\n")
-		must.NoError(o.t, first.save())
-		o.Options = byKey
-		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
-	})
 }
 
 func TestACancelledRowHasNotFailedWhileARequestByHandHasItsLedgerReference(t *testing.T) {

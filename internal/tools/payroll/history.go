@@ -22,12 +22,12 @@ type history struct {
 	// recipient and amount none has, but only of this payroll, since any month's has the same.
 	spellings spellings
 	payments  map[payment]*goneRow
+	// dropped has, by recipient, the rows of this payroll's runs whose references the file no longer has for them.
+	dropped map[common.Address]*goneRow
 	// removed has those of them that the file's own results last showed on their way.
 	removed []*Row
 	// departed has the lines of the file's own results that record a departure, and that no row of the file carries on.
 	departed []*Row
-	// hasRun has the accounts of which the file's own results have a row, past or present.
-	hasRun map[common.Address]bool
 	// latest is the time of the newest line that has one.
 	latest time.Time
 }
@@ -35,24 +35,11 @@ type history struct {
 // record is what is known of one payer.
 type record struct {
 	source string // what shows it
-	// isActive means that it has sent rows or had a run, and has not merely been named as an earlier payer.
+	// isActive means that it has had or paid a row of the file, and has not merely been named as an earlier payer.
 	isActive bool
 	// rows has those whose references its runs have had, whatever became of them.
 	rows map[*Row]trace
-	// isGateway means that its runs went through a gateway.
-	isGateway bool
-	// reliefs has the last run of the present payer with each row that it was allowed to take over from this one.
-	reliefs map[*Row]relief
 }
-
-type relief struct {
-	at time.Time
-	// isOnWord means that this payer had the row, or may have had it, and no gateway had cancelled it.
-	isOnWord bool
-}
-
-// isRelieved reports whether the present payer has taken a row over, and this one has not run it since.
-func (r *record) isRelieved(row *Row) bool { return r.reliefs[row].at.After(r.rows[row].openAt) }
 
 func later(a, b time.Time) time.Time {
 	if b.After(a) {
@@ -63,14 +50,11 @@ func later(a, b time.Time) time.Time {
 
 // trace is what a payer's runs show of a row's reference.
 type trace struct {
-	isSame    bool   // a run had it with the row's recipient and amount
-	isResumed bool   // so have the file's own results, as pending
-	hasLeft   bool   // a run sent it, or was about to
+	isResumed bool   // the file's own results have it as pending, with the row's recipient and amount
 	request   string // the ID of a gateway's payment of the row
 
 	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
 	failedAs, openAs string    // the gateway's payments that they name
-	isCancelled      bool      // the failure is a cancellation in the gateway
 }
 
 // hasFailed reports whether the file's own results call the row failed, and no other run can have tried it since.
@@ -94,12 +78,6 @@ func (o origin) openAt(old *Row) time.Time {
 	return cmp.Or(old.written, o.modified)
 }
 
-// takeover is what a line of the present payer says of its leave to pay a row.
-type takeover struct {
-	at   time.Time
-	from string // as Row.takenFrom
-}
-
 type payment struct {
 	recipient common.Address
 	amount    protocol.Amount
@@ -110,30 +88,18 @@ type goneRow struct{ reference, path string }
 // of returns a payer's record, which is empty if it is unknown.
 func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &record{}) }
 
-// hasSent reports whether a payer's runs have sent a row, or were about to.
-func (h *history) hasSent(payer Payer, row *Row) bool {
-	return h.of(payer).rows[row].hasLeft || row.left.payer == payer && row.left.isKnown()
-}
-
 func (h *history) note(payer Payer, source string) *record {
 	if h.payers[payer] == nil {
-		h.payers[payer] = &record{rows: map[*Row]trace{}, reliefs: map[*Row]relief{}}
+		h.payers[payer] = &record{rows: map[*Row]trace{}}
 	}
 	h.payers[payer].source = source
 	return h.payers[payer]
 }
 
-// addSenders notes payers that something other than a results file shows.
-func (h *history) addSenders(senders map[Payer]string) {
-	for payer, source := range senders {
-		h.note(payer, cmp.Or(h.of(payer).source, source)).isActive = true
-	}
-}
-
 // readHistory reads the results files in the archive and in the payroll's folder, and reminds the rows of their departures.
 func (r *Run) readHistory() (*history, error) {
 	reader := historyReader{
-		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}, hasRun: map[common.Address]bool{}},
+		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}, dropped: map[common.Address]*goneRow{}},
 		payer:   r.Payer, earlier: r.earlier, byReference: make(map[string]*Row, len(r.Rows)), isDue: map[common.Address]bool{},
 	}
 	for _, row := range r.Rows {
@@ -167,15 +133,20 @@ type historyReader struct {
 	isDue       map[common.Address]bool
 }
 
-// add reads one results file. It is of this payroll if it is its own, or has a row's reference and recipient.
+// add reads one results file. Its payers count for the rows whose references they had, if the file is the payroll's own, or has
+// a row's reference and recipient. Two companies may number their rows alike.
 // SECURITY: an earlier row is a row of the file only if reference, recipient and amount all agree. A reference can pass to another row.
 func (h historyReader) add(from origin) error {
 	path, isOwn := from.path, from.isOwn
-	isThisPayroll, sharesReference, gone := isOwn, false, map[payment]*goneRow{}
+	isThisPayroll, gone, dropped := isOwn, map[payment]*goneRow{}, map[common.Address]*goneRow{}
 	var named []Payer
 	var changed []Row // They share only their references with the file.
-	allowed := map[*Row]takeover{}
+	var sharesReference bool
 	err := readResults(path, isOwn, func(old Row) {
+		if old.Reference == "" {
+			named = append(named, old.Payer)
+			return
+		}
 		row := h.byReference[old.Reference]
 		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
 		isRemoved := isOwn && !isSame && (old.Result == Pending || old.Result == removed)
@@ -185,35 +156,27 @@ func (h historyReader) add(from origin) error {
 		} else if isOwn && !isRemoved && old.left.isKnown() {
 			h.departed = append(h.departed, &old)
 		}
-		if !isSame && h.isDue[old.Recipient] && old.Reference != "" {
+		if !isSame && h.isDue[old.Recipient] {
 			was := &goneRow{old.Reference, path}
 			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
 				h.spellings.add(old.Recipient, was)
 			}
-		}
-		if isOwn && old.Reference != "" {
-			h.hasRun[old.Address] = true
-		}
-		if sharesReference = sharesReference || row != nil; old.Result == earlierPayment {
-			return
-		}
-		if row != nil {
-			h.latest = later(h.latest, later(old.written, from.openAt(&old)))
-		}
-		switch {
-		case old.Reference == "" && old.Result != otherPayer:
-			named = append(named, old.Payer)
-		case isSame && old.Payer == h.payer:
-			allowed[row] = takeover{old.written, old.takenFrom}
+			if !isShared && old.Result != earlierPayment {
+				dropped[old.Recipient] = was
+			}
 		}
 		if isRemoved {
 			old.spelling = old.Reference
 			h.removed = append(h.removed, &old)
 		}
+		if row == nil {
+			return
+		}
+		h.latest, sharesReference = later(h.latest, later(old.written, from.openAt(&old))), true
 		if isOwn || isShared {
 			isThisPayroll = true
-			h.note(old.Payer, path).add(row, &old, from)
-		} else if row != nil {
+			h.noteLine(row, &old, from)
+		} else {
 			changed = append(changed, old)
 		}
 	})
@@ -222,47 +185,43 @@ func (h historyReader) add(from origin) error {
 	}
 	for _, old := range changed {
 		if isThisPayroll || slices.Contains(h.earlier, old.Payer) {
-			h.note(old.Payer, path).add(h.byReference[old.Reference], &old, from)
+			h.noteLine(h.byReference[old.Reference], &old, from)
 		}
 	}
-	for _, payer := range named {
-		if earlier := h.payers[payer]; earlier != nil {
-			name := payer.String()
-			for row, line := range allowed {
-				if !line.at.Before(earlier.reliefs[row].at) {
-					earlier.reliefs[row] = relief{line.at, strings.Contains(line.from, name)}
-				}
-			}
-		}
+	if isThisPayroll {
+		maps.Copy(h.dropped, dropped)
+	}
+	for i := 0; isThisPayroll && sharesReference && i < len(named); i++ {
+		h.note(named[i], path)
 	}
 	return err
 }
 
-// add notes a line of a results file, and the row that has its reference, if any.
-func (r *record) add(row, old *Row, from origin) {
-	request := paymentIn(old.Detail)
-	r.isActive = r.isActive || old.Reference != ""
-	r.isGateway = r.isGateway || request != "" || strings.HasPrefix(old.Detail, "the gateway")
-	if row == nil {
+// noteLine notes a line of a results file that has a row's reference.
+func (h *history) noteLine(row, old *Row, from origin) {
+	if other := otherSenderIn(old.Detail); other != (common.Address{}) {
+		h.note(Payer{other, old.Direction}, from.path)
+	}
+	theirs, request := h.note(old.Payer, from.path), paymentIn(old.Detail)
+	if theirs.isActive = true; old.Result == earlierPayment {
 		return
 	}
-	known := r.rows[row]
-	known.hasLeft = known.hasLeft || old.left.isKnown() || old.Result == Pending && old.written.IsZero() // An older release does not say.
+	known := theirs.rows[row]
 	if row.pays(old.Recipient, old.Amount) {
-		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
+		known.isResumed = known.isResumed || from.isOwn && old.Result == Pending
 		if known.request == "" || from.isOwn && request != "" {
 			known.request = request
 		}
 	}
 	if from.isOwn && old.Result == Failed {
-		known.failedAt, known.failedAs, known.isCancelled = old.written, request, strings.HasSuffix(old.Detail, cancelledDetail)
+		known.failedAt, known.failedAs = old.written, request
 	} else if at := from.openAt(old); !at.IsZero() {
 		known.openAt = later(known.openAt, at)
 		if !from.isArchived {
 			known.openAs = cmp.Or(request, known.openAs)
 		}
 	}
-	r.rows[row] = known
+	theirs.rows[row] = known
 }
 
 // keepRemoved keeps on record the rows that the file has lost, for as long as they may still be paid, and then their departures.

@@ -28,18 +28,17 @@ func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
 		o.refuses(wages(0, 5), "another payer")
 		o.Payer.Direction = protocol.Deposits
 		o.useGateway(1_000)
-		o.refuses(wages(3, 2), "--earlier-payer "+clerk.Address().Hex())
+		o.refuses(wages(2, 3), "--earlier-payer "+clerk.Address().Hex())
 		o.Path = filepath.Join(filepath.Dir(original), "wages (2).csv")
 		o.refuses(wages(0, 5), "wages.results.csv shows another payer")
 
 		o.Halt(protocol.Ashgrove, false)
 		o.awaitSent(3)
 		o.moveToAnotherFolder()
-		o.Archive = o.t.TempDir()
-		o.refuses(wages(0, 5), "the ledger shows another payer")
 		must.Get(o.plan("ANA,5,wage 0000001\n")) // Another company may use the same references.
 
 		o.Path, o.Earlier = original, []common.Address{clerk.Address()}
+		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("wage 0000003"), client.Text("wage 0000004")))
 		o.pay(wages(0, 5))
 		o.expectSent(5)
 		o.pay(wages(3, 2))
@@ -64,11 +63,12 @@ func TestARowThatAReorgTakesFromAnEarlierPayerIsNotPaidByTheNext(t *testing.T) {
 
 func TestAReferenceThatHasChangedSinceTheLastRunIsNoticed(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.pay("ANA,5,007\nBEN,6,Rent-3\nBEN,7,12345678901234567\n")
+		o.pay("ANA,5.00,007\nBEN,6,Rent-3\nBEN,7,12345678901234567\n")
 		o.refuses("ANA,5,7\n", `row 2: the reference "7" was "007"`)
 		o.refuses("BEN,6,rent 3\n", `was "Rent-3"`)
 		o.refuses("BEN,7,12345678901234500\n", `was "12345678901234567"`)
-		o.refuses("ANA,5,008\n", "--new-payments")
+		o.refuses("ANA,5.00,008\n", "--new-payments")
+		o.NewPayments = true
 		must.Get(o.plan("BEN,9,Rent-4\n"))
 	})
 }

@@ -16,7 +16,7 @@ func (o *office) lag() (disconnect func()) {
 	return o.Bridge.Close
 }
 
-func TestANewPayerWaitsForItsNodesToShowWhatTheLastOneSent(t *testing.T) {
+func TestANewPayerWhoseNodesLagDoesNotPayWhatTheLastOneSent(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()
 		time.Sleep(time.Minute)
@@ -25,21 +25,7 @@ func TestANewPayerWaitsForItsNodesToShowWhatTheLastOneSent(t *testing.T) {
 		o.awaitSent(1)
 		defer o.lag()()
 		o.takeOver(gatewaytest.Treasury)
-		o.pay("ANA,5,a\n")
-		o.expectSent(1)
-	})
-}
-
-func TestANewPayerWaitsForItsNodesToShowAGatewaysLastMonth(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.useGateway(1_000)
-		o.pay("ANA,5,January\n")
-		time.Sleep(time.Minute)
-		o.elsewhere(o.Options, func() { o.sendUntil("ANA,6,February\n", func(row *Row) bool { return row.Result == Sent }) })
-		defer o.lag()()
-		o.takeOver(clerk)
-		o.pay("ANA,6,February\n")
-		o.expectSent(2)
+		o.refuses("ANA,5,a\n", "may still pay it")
 	})
 }
 

@@ -41,12 +41,6 @@ func (r *Run) Pay(ctx context.Context) error {
 func (r *Run) settle(ctx context.Context) error {
 	waiting := those(r.sorted, isPending)
 	active := those(r.sorted, func(row *Row) bool { return !isPending(row) && !row.hasEnded() })
-	// SECURITY: nodes that lag lack an earlier payer's last transaction, though it has stopped by now.
-	if len(r.earlier) > 0 && len(waiting) > 0 {
-		if err := r.patiently(ctx, func() error { return r.Bridge.CatchUp(ctx) }); err != nil {
-			return err
-		}
-	}
 	progress := reporter{Run: r}
 	for failures := 0; len(active)+len(waiting) > 0; {
 		more := min(len(waiting), max(0, window-len(those(active, isPending))))
@@ -55,9 +49,6 @@ func (r *Run) settle(ctx context.Context) error {
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
 		offered := those(active, isPending)
-		if err := r.watchPayers(ctx, offered); err != nil {
-			return err
-		}
 		r.foretell(offered, waiting)
 		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)

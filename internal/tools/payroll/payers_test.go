@@ -1,77 +1,152 @@
 package payroll
 
 import (
-	"context"
-	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
-func (o *office) moveToAnotherMachineAndAccount() {
-	o.moveToAnotherFolder()
-	o.Archive, o.Payer.Address, o.Route = o.t.TempDir(), gatewaytest.Treasury.Address(), Direct(o.Bridge, gatewaytest.Treasury)
+// takeOver makes a key the payer, in place of the present one.
+func (o *office) takeOver(key client.Key) {
+	o.Earlier = []common.Address{o.Payer.Address}
+	o.Payer.Address, o.Route = key.Address(), Direct(o.Bridge, key)
 }
 
-func TestAnotherPayerIsFoundBehindTheRecentTransfers(t *testing.T) {
+func (o *office) cancelAs(key client.Key, direction protocol.Direction, reference string) {
+	must.Get(o.Bridge.Cancel(o.ctx, key, direction, client.Text(reference)))
+}
+
+func TestAFileThatNamesNoPayerIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wages.csv")
+	for _, text := range []string{header + "ANA,5,a\n", "payer," + header + "Acme Ltd,ANA,5,a\n", "direction," + header + "deposits,ANA,5,a\n"} {
+		_, err := Load(written(t, path, text))
+		expectRefusal(t, err, "does not name its payer")
+	}
+	written(t, ResultsPath(path), string(must.Get(os.ReadFile("testdata/530cbd75-results.csv"))))
+	_, err := Load(path)
+	expectRefusal(t, err, "shows that 0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e (deposits) has run it")
+}
+
+func TestARowThatWaitsInAnotherMachinesMempoolIsPaidOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
 		o.approve()
-		o.pay("ANA,5,a\n")
-		o.Halt(protocol.Brindle, true)
-		for first := uint64(0); first < 66_000; first += 3_000 {
-			group := bindings.Group{FirstRef: client.Number("flood", first).Ref()}
-			for range 3_000 {
-				group.Payments = protocol.AppendPayment(group.Payments, common.HexToAddress(ben), dollar)
-			}
-			o.call(protocol.Ashgrove, clerk.Address(), o.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{group}}))
-		}
-		isRow := func(ref common.Hash, _ client.Payment) bool { return ref == client.Text("a").Ref() }
-		if len(must.Get(o.Bridge.RecentSenders(o.ctx, protocol.Deposits, isRow))) > 0 {
-			o.t.Fatal("the row is still recent")
-		}
-		o.moveToAnotherMachineAndAccount()
-		o.refuses("ANA,5,a\n", "the ledger shows another payer")
-		must.Get(o.plan("ANA,5,b\n"))
-		o.header, o.NoOtherPayer = "payer,"+header, true
-		o.refuses(o.Payer.Address.Hex()+",ANA,5,a\n", "the ledger shows another payer")
+		o.named = new(o.Payer)
+		o.elsewhere(o.Options, func() { o.abandon(row) })
+		o.Payer.Direction = protocol.Payouts
+		o.refuses(row, "the file's rows are deposits")
+		o.Payer.Direction = protocol.Deposits
+		o.takeOver(gatewaytest.Treasury)
+		o.refuses(row, "the file names another payer")
+		o.named = nil
+		o.refuses(row, "row 2: "+clerk.Address().Hex()+" (deposits) may still pay it")
+		o.Halt(protocol.Ashgrove, false)
+		o.expectSent(1)
+		o.pay(row)
+		o.expectSent(1)
 	})
 }
 
-func TestAFileThatAnotherAccountMayHavePaidIsRefusedUntilThatIsSettled(t *testing.T) {
+func TestARowPassesToAnotherPayerOnlyOnceTheLedgerHasCancelledIt(t *testing.T) {
 	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\nBEN,6,b\n"
+		o.useGateway(1_000)
 		o.pay("ANA,5,a\n")
-		o.link.HideLogsBefore(must.Get(o.Bridge.Balance(o.ctx, clerk.Address())).AsOf.Ashgrove)
-		o.moveToAnotherMachineAndAccount()
-		o.refuses("ANA,5,a\n", "it is not known whether another account has paid")
+		release := o.hold()
+		o.elsewhere(o.Options, func() { o.interrupt(rows) })
+		o.takeOver(clerk)
+		o.refuses(rows, "row 3: "+gatewaytest.Treasury.Address().Hex()+" (deposits) may still pay it")
+		o.cancelAs(gatewaytest.Treasury, protocol.Deposits, "b")
+		release()
+		o.pay(rows)
+		o.expectSent(2)
+	})
+}
 
-		o.Index = func(_ context.Context, ref common.Hash, visit func(Payer, common.Address, protocol.Amount)) error {
-			if ref == client.Text("c").Ref() {
-				return errors.New("pruned")
-			}
-			visit(Payer{clerk.Address(), protocol.Deposits}, common.HexToAddress(ana), 5*dollar)
-			return nil
+func TestAnEarlierPayerMustCancelInTheDirectionThatItUsed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\nBEN,6,b\n"
+		o.Payer.Direction = protocol.Payouts
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		o.takeOver(gatewaytest.Treasury)
+		o.Payer.Direction = protocol.Deposits
+		o.cancelAs(clerk, protocol.Deposits, "b")
+		o.refuses(rows, "row 3: "+clerk.Address().Hex()+" (payouts) may still pay it")
+		o.cancelAs(clerk, protocol.Payouts, "b")
+		o.pay(rows)
+		o.expectSent(1)
+	})
+}
+
+func TestAnotherPayerTakesTheNextMonthWithoutAnyCancellation(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.pay("ANA,5,January\n")
+		o.takeOver(clerk)
+		o.Earlier, o.NewPayments = nil, true
+		o.pay("ANA,5,February\n")
+		o.pay("ANA,5,February\n")
+		o.refuses("ANA,5,January\nANA,5,February\n", "shows another payer")
+		o.expectSent(2)
+	})
+}
+
+// The reason is as 47ddc915 stored it.
+func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		o.elsewhere(o.Options, func() { o.pay(row) })
+		folder, request := o.t.TempDir(), requestOf(protocol.Deposits, &Row{Recipient: common.HexToAddress(ana), Amount: 5 * dollar, Reference: "a"})
+		db, key := o.OpenStore(o.t, folder), keyOf(protocol.Deposits, &Row{Recipient: request.Recipient, Amount: request.Amount, Reference: "a"})+"0"
+		must.Get(db.Accept(o.ctx, []store.Submission{{Payment: store.Payment{Key: key, Route: store.Deposits, Request: request}}}))
+		message := fmt.Sprintf("%s has sent the same payment in transaction %s, which may not be final. "+
+			"To learn whether the row is paid, run the payroll again with --earlier-payer %[1]s", clerk.Address(), common.Hash{1})
+		verdict := store.Verdict{Seq: 1, Reason: payments.Reason{Code: "paid_elsewhere", Message: message}}
+		must.Get(must.Get(db.Lease(o.ctx, "old", time.Second)).Seal(o.ctx, nil, []store.Verdict{verdict}))
+		db.Close()
+		o.useGatewayIn(folder, 1_000)
+		if got := must.Get(o.caller().Wait(o.ctx, o.requests("a")[0].ID)); got.Status != payments.Failed || got.Reason != verdict.Reason {
+			o.t.Fatalf("the payment reads %+v", got.Progress)
 		}
-		o.refuses("ANA,5,a\n", "the API shows another payer")
-		o.refuses("ANA,7,c\n", "(pruned)")
-		must.Get(o.plan("ANA,6,b\n"))
 
-		o.Index = nil
-		o.header = "recipient,amount,reference,payer,direction\n"
-		o.refuses("ANA,6,b,Acme Ltd,out\n", "it is not known")
-		o.refuses("ANA,6,b,"+clerk.Address().Hex()+",\n", "the column payer or direction")
-		o.refuses("ANA,6,b,"+o.Payer.Address.Hex()+",payouts\n", "another payer")
-		must.Get(o.plan("ANA,6,b," + o.Payer.Address.Hex() + ",\n"))
+		o.pay(row, Pending)
+		o.refuses(row, "or add --earlier-payer "+clerk.Address().Hex())
+		o.Earlier = []common.Address{clerk.Address()}
+		o.pay(row)
+		o.expectSent(1)
+	})
+}
 
-		o.header, o.NoOtherPayer = header, true
-		o.abandon("ANA,6,b\n")
-		o.NoOtherPayer = false
-		must.Get(o.plan("ANA,6,b\n"))
+// That release was killed with the first row paid, and two pending. Of those, one has reached the ledger.
+func TestARunOf47ddc915ThatWasStoppedEndsRight(t *testing.T) {
+	inOffice(t, func(o *office) {
+		results := string(must.Get(os.ReadFile("testdata/47ddc915-results.csv")))
+		var rows string
+		var old []Row
+		must.NoError(o.t, readResults("testdata/47ddc915-results.csv", true, func(line Row) {
+			old, rows = append(old, line), rows+fmt.Sprintf("%s,%s,%s\n", line.Recipient, line.Amount, line.Reference)
+		}))
+		for _, line := range old[:2] {
+			must.Get(o.Bridge.Send(o.ctx, clerk, line.order(protocol.Deposits)))
+		}
+		written(o.t, ResultsPath(o.Path), strings.ReplaceAll(results, old[0].Address.Hex(), clerk.Address().Hex()))
+		byKey := o.Options
+		o.useGateway(1_000)
+		o.refuses(rows, "shows another payer")
+		o.Options = byKey
+		o.pay(rows)
+		o.expectSent(3)
 	})
 }

@@ -1,7 +1,6 @@
 package payroll
 
 import (
-	"cmp"
 	"context"
 	"math/big"
 	"path/filepath"
@@ -25,18 +24,13 @@ type Options struct {
 	Rows   []*Row // as Load returned them; the run updates their outcomes
 	Payer  Payer
 	Route  Route
-	// Earlier are other accounts whose payments of the rows count, in either direction. The payer's own stands for its other direction.
+	// Earlier are other accounts whose payments of the rows count, in either direction. They must have cancelled all other rows.
+	// The payer's own stands for its other direction.
 	Earlier []common.Address
-	// EarlierPayerStopped is the user's word that those accounts have no row on its way.
-	EarlierPayerStopped bool
-	// NewPayments is the user's word that a row is another payment, even if the payroll had its recipient and amount under another reference.
+	// NewPayments is the user's word that a row is another payment, even if the payroll has lost a row for its recipient.
 	NewPayments bool
 	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
 	NewSince time.Time
-	// NoOtherPayer is the user's word that no account but the payer and the earlier ones has run the file.
-	NoOtherPayer bool
-	// Index, if set, is asked for other payers when the ledgers cannot be searched to their start.
-	Index Index
 	// Archive is a folder with the results of this machine's runs on this bridge, as each began, and the rows that they saw leave.
 	Archive string
 	// Say prints a line of progress. It may be called concurrently.
@@ -55,8 +49,6 @@ type Run struct {
 	AsOf transfer.AsOf
 
 	earlier []Payer
-	others  []Payer // those that it has stopped for
-	signs   map[Payer]signsOfLife
 	// written is the latest time in any results that the run has read or written. Its next are later, even if the clock has gone back.
 	written time.Time
 	begun   string // the stamp from when it was put on record
@@ -70,9 +62,6 @@ type Run struct {
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
 	// few blocks, however the file is reordered.
 	sorted []*Row
-	byRef  map[common.Hash]*Row
-	// watched names the blocks up to which it has looked for other payers.
-	watched transfer.AsOf
 }
 
 // Lock keeps other runs off a file and its results.
@@ -89,10 +78,13 @@ func Lock(path string) (unlock func(), _ error) {
 
 // Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
 func Plan(ctx context.Context, options Options) (*Run, error) {
-	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows), byRef: make(map[common.Hash]*Row, len(options.Rows))}
+	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
+	if err := r.checkNamed(); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
 	for _, row := range r.Rows {
-		row.newSince, r.byRef[client.Text(row.Reference).Ref()] = r.NewSince, row
+		row.run = &r.Options
 	}
 	for _, address := range r.Earlier {
 		for _, direction := range protocol.Directions {
@@ -101,20 +93,15 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 			}
 		}
 	}
-	recent, err := r.recentPayers(ctx)
-	if err != nil {
-		return nil, err
-	}
 	past, err := r.readHistory()
 	if err != nil {
 		return nil, err
 	}
-	past.addSenders(recent)
 	if err := r.checkPayers(past); err != nil {
 		return nil, err
 	}
 	r.departed = past.departed
-	if err := cmp.Or(r.keepRemoved(ctx, past.removed), r.readSigns(ctx)); err != nil {
+	if err := r.keepRemoved(ctx, past.removed); err != nil {
 		return nil, err
 	}
 	// The balance comes first. A row that a killed run left on its way could otherwise count as both spent and unpaid.
@@ -126,11 +113,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := r.look(ctx, r.sorted); err != nil {
 		return nil, err
 	}
-	r.watched = r.AsOf
 	pending := those(r.Rows, isPending)
-	if err := r.checkOlderPayers(ctx, past, pending); err != nil {
-		return nil, err
-	}
 	for row, known := range past.of(r.Payer).rows {
 		row.request, row.mayBeSent = known.request, !known.hasFailed()
 	}

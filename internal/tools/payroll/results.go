@@ -30,9 +30,6 @@ const removed Result = "removed"
 // earlierPayment marks a line that only keeps a row's departure on record. Its amount is in its detail, so that it adds to no sum.
 const earlierPayment Result = "earlier_payment"
 
-// otherPayer marks a line that names an account at whose payment a run stopped. Unlike an earlier payer, it has given up no row.
-const otherPayer Result = "other_payer"
-
 const amountDetail = "it was for "
 
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
@@ -76,21 +73,14 @@ func (r *Run) results() []byte {
 		if row.Transfer.Valid() {
 			id = row.Transfer.String()
 		}
-		lines.add(row.left, row.takenFrom, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
+		lines.add(row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
 			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail), written)
 	}
 	for _, row := range r.removed {
-		lines.add(row.left, "", "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
+		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
 	}
 	for _, payer := range r.earlier {
-		var detail string
-		if r.signs[payer].isGateway {
-			detail = "the gateway pays from it"
-		}
-		lines.add(departure{}, "", "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", detail, "")
-	}
-	for _, payer := range r.others {
-		lines.add(departure{}, "", "", "", "", "", string(otherPayer), payer.Address.Hex(), string(payer.Direction), "", "", "", "")
+		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()
@@ -105,19 +95,19 @@ type resultLines struct {
 func newResultLines() *resultLines {
 	l := &resultLines{}
 	l.writer = sheet.NewWriter(&l.text)
-	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final", "taken_from"})
+	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final"})
 	return l
 }
 
-func (l *resultLines) add(d departure, takenFrom string, cells ...string) {
+func (l *resultLines) add(d departure, cells ...string) {
 	left, final := d.cells()
-	_ = l.writer.Write(append(cells, left, final, takenFrom))
+	_ = l.writer.Write(append(cells, left, final))
 }
 
 func (l *resultLines) addDepartures(rows []*Row) {
 	for _, row := range rows {
 		if d := row.left; d.isKnown() {
-			l.add(d, "", "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
+			l.add(d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
 				"", "", amountDetail+row.Amount.String(), "")
 		}
 	}
@@ -142,7 +132,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		return nil
 	}
 	result, detail, written := table.Optional("result"), table.Optional("detail"), table.Optional("written")
-	left, final, takenFrom := table.Optional("left"), table.Optional("final"), table.Optional("taken_from")
+	left, final := table.Optional("left"), table.Optional("final")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -152,7 +142,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		if err == nil && row.Reference+cell(payerColumn) == "" { // Somebody has added a total.
 			continue
 		}
-		row.Result, row.Detail, row.takenFrom = Result(line.Cell(result)), line.Cell(detail), line.Cell(takenFrom)
+		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
 		row.written, _ = time.Parse(stampLayout, line.Cell(written))
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.

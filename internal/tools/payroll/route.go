@@ -25,8 +25,6 @@ type Route interface {
 	refused(row *Row, why string)
 	// offer asks for rows to be paid, and may be called again with the same ones. It may set their Detail, or mark them Failed.
 	offer(context.Context, protocol.Direction, []*Row) error
-	// withdraw stops those of some pending rows that it still can. Its error says what is left to do.
-	withdraw(context.Context, []*Row) error
 }
 
 // direct sends batches with the payer's own key.
@@ -49,8 +47,6 @@ func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []
 }
 
 func (direct) announce([]*Row) {}
-
-func (direct) withdraw(context.Context, []*Row) error { return nil }
 
 func (direct) refused(row *Row, why string) { row.giveUp(why) }
 

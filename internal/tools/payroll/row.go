@@ -57,12 +57,11 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
-	newSince       time.Time // of its run
+	run            *Options  // nil in a line of results
 	spelling       string    // the reference as the file has it
-	named          *Payer    // what the file's optional columns say; either half may be missing
+	named          *Payer    // by the file
 	large          *pair     // its amount and the next cell, if on some bridge they could be one amount
 	written        time.Time // of a line of results, if it says
-	takenFrom      string    // the earlier payers that could take it back, one after another
 	request        string    // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool      // the payer has made this very payment in the other direction
@@ -96,7 +95,11 @@ func (o Outcome) hasEnded() bool {
 }
 
 func (r *Row) order(direction protocol.Direction) client.Order {
-	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference, NewSince: r.newSince}
+	order := client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
+	if r.run != nil {
+		order.NewSince = r.run.NewSince
+	}
+	return order
 }
 
 func (o *Outcome) setAside(why string) {

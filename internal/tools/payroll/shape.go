@@ -29,7 +29,7 @@ func hidesRow(line sheet.Row, separator rune) bool {
 }
 
 // shape is a table, with what its rows together show about the cell after the amount.
-// SECURITY: that decides only whether a row is refused, and never what it pays. Nor does it ever excuse a cut at the thousands.
+// SECURITY: that decides only whether a row is refused, and never what it pays. A cut at the thousands is excused only by references that count up.
 type shape struct {
 	*sheet.Table
 	named *Payer
@@ -42,6 +42,8 @@ type shape struct {
 	hasWords    bool // that column has some
 	hasNumbers  bool // it has one that cannot be the rest of an amount
 	countsRows  bool // it numbers the rows, as no cents would
+	// hasNumber tells which whole numbers up to 1,000 it has.
+	hasNumber [1001]bool
 }
 
 var (
@@ -60,6 +62,9 @@ func shapeOf(table *sheet.Table, lines []sheet.Row) *shape {
 		s.isRagged = s.isRagged || len(line.Cells) < width
 		s.isPadded = s.isPadded || len(line.Cells) >= width && line.IsEmptyFrom(width-1)
 		s.hasWords = s.hasWords || strings.ContainsFunc(line.Cell(at+1), unicode.IsLetter)
+		if number, err := strconv.ParseUint(strings.TrimSpace(line.Cell(at+1)), 10, 16); err == nil && number <= 1000 {
+			s.hasNumber[number] = true
+		}
 		if !s.hasNumbers && plainNumber.MatchString(strings.TrimSpace(line.Cell(at+1))) {
 			joined := s.pairOf(line).joined()
 			s.hasNumbers = !splitAtThousands.MatchString(joined) && !splitAtCents.MatchString(joined)
@@ -85,10 +90,11 @@ func countsUp(lines []sheet.Row, column int) bool {
 }
 
 // pair is a row's amount and the cell after it.
-type pair struct{ amount, next string }
+type pair struct{ amount, next, nextName string }
 
 func (s *shape) pairOf(line sheet.Row) pair {
-	return pair{line.Cell(s.Columns[amountColumn]), line.Cell(s.Columns[amountColumn] + 1)}
+	at := s.Columns[amountColumn]
+	return pair{line.Cell(at), line.Cell(at + 1), s.Header.Cell(at + 1)}
 }
 
 func (p pair) joined() string { return strings.TrimSpace(p.amount) + "," + strings.TrimSpace(p.next) }
@@ -99,9 +105,20 @@ func (p pair) fits(largest protocol.Amount) bool {
 	return 1000*thousands <= largest
 }
 
+// doubt names both readings.
 func (p pair) doubt() string {
-	return fmt.Sprintf("%s,%s may be one amount; if so, write it without a comma, and if not, write the amount with a point and its cents, "+
-		"and give every row one cell for each name in the header", p.amount, p.next)
+	amount, next := strings.TrimSpace(p.amount), strings.TrimSpace(p.next)
+	joined, place := strconv.Quote(p.joined()), "the next cell"
+	if splitAtThousands.MatchString(p.joined()) {
+		joined = amount + next
+	} else if splitAtCents.MatchString(p.joined()) {
+		joined = amount + "." + next
+	}
+	if name := strings.TrimSpace(p.nextName); name != "" {
+		place = "the column " + name
+	}
+	return fmt.Sprintf("%s,%s may be one amount, %s, or the amount %s with %s in %s; write the first without a comma, or the second with a point and its cents, "+
+		"and give every row one cell for each name in the header", p.amount, p.next, joined, amount, next, place)
 }
 
 // checkCells refuses a row that a separator outside quotation marks may have cut in the wrong place, as in 1,250.00.
@@ -109,7 +126,7 @@ func (p pair) doubt() string {
 func (s *shape) checkCells(line sheet.Row) (large *pair, _ error) {
 	p := s.pairOf(line)
 	if next := strings.TrimSpace(p.next); s.Separator == ',' && next != "" && '0' <= next[0] && next[0] <= '9' && line.Spells(p.amount+","+p.next) {
-		readsBothWays := splitAtThousands.MatchString(p.joined()) && s.isWholeIfJoined(line)
+		readsBothWays := splitAtThousands.MatchString(p.joined()) && (s.isWholeIfJoined(line) || s.mayLackReference(line))
 		if s.looksCut(line) || readsBothWays && (next[0] == '0' || p.fits(protocol.DefaultLaneLimits.Max())) {
 			return nil, errors.New(p.doubt())
 		} else if readsBothWays {
@@ -129,6 +146,17 @@ func (s *shape) isWholeIfJoined(line sheet.Row) bool {
 	return !s.isHeldByAddress(line) && (reference < s.Columns[amountColumn] || strings.TrimSpace(line.Cell(reference+1)) != "")
 }
 
+// mayLackReference reports whether the reference of a row such as ADDRESS,2,500 may be the rest of its amount. One that comes just
+// before or after another row's number is a reference.
+func (s *shape) mayLackReference(line sheet.Row) bool {
+	at := s.Columns[amountColumn] + 1
+	if s.Columns[referenceColumn] != at {
+		return false
+	}
+	number, err := strconv.Atoi(strings.TrimSpace(line.Cell(at)))
+	return err != nil || number < 1 || number >= 1000 || !s.hasNumber[number-1] && !s.hasNumber[number+1]
+}
+
 // isHeldByAddress reports whether a cut would have moved an address out of its column.
 func (s *shape) isHeldByAddress(line sheet.Row) bool {
 	return slices.ContainsFunc([]int{s.Columns[recipientColumn], s.Optional(columnNames[payerColumn])}, func(at int) bool {
@@ -142,8 +170,9 @@ func (s *shape) looksCut(line sheet.Row) bool {
 	switch joined := s.pairOf(line).joined(); {
 	case (s.isRagged || len(line.Cells) > len(s.Header.Cells) || s.Header.Cell(at+1) == "") && twoNumbers.MatchString(line.Cell(at)+","+line.Cell(at+1)):
 		return true
-	case !s.isWholeIfJoined(line): // It may also have left out its reference.
-		return s.Columns[referenceColumn] == at+1 && strings.Contains(joined, ".") && splitAtThousands.MatchString(joined)
+	case !s.isWholeIfJoined(line):
+		mayBeCents := splitAtCents.MatchString(joined) && len(strings.TrimSpace(line.Cell(at+1))) > 1 && (isText || !s.hasNumbers)
+		return s.mayLackReference(line) && (mayBeCents || strings.Contains(joined, ".") && splitAtThousands.MatchString(joined))
 	case splitAtCents.MatchString(joined) && s.Columns[referenceColumn] > at: // Under another reference, the mended row would be paid again.
 		wouldMisfit := s.Columns[referenceColumn] > at+1 && s.hasNumbers && !isText && strings.ContainsFunc(line.Cell(at+2), unicode.IsLetter)
 		return !s.countsRows && !wouldMisfit

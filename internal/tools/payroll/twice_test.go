@@ -3,14 +3,12 @@ package payroll
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/protocol"
@@ -46,86 +44,47 @@ func TestOfTwoPayersWhoWereBothAskedOnlyTheFirstPays(t *testing.T) {
 	})
 }
 
-func TestARowThatAnEarlierPayerHasOnItsWayIsNotPaidByTheNext(t *testing.T) {
+// A node may hold the transaction behind a gap in its nonces, where it does not count as pending.
+func TestARowThatAnEarlierPayerSentMustBeCancelledThoughNoNodeShowsIt(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()
-		o.abandon(wages(0, 3))
-		o.abandon(wages(1, 2)) // The results file now lacks the first row.
-		o.useGateway(1_000)
-		o.Earlier = []common.Address{clerk.Address()}
-		o.refuses(wages(0, 4), "row 2: "+clerk.Address().Hex()+" (deposits) may still pay it")
-		o.EarlierPayerStopped = true
-		o.refuses(wages(0, 4), "it has a transaction that waits for a block")
-		o.Halt(protocol.Ashgrove, false)
-		o.expectSent(3)
-		o.pay(wages(0, 4))
-		o.expectSent(4)
+		reorg := o.fork()
+		o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent })
+		reorg()
+		o.takeOver(gatewaytest.Treasury)
+		o.refuses("ANA,5,a\n", "may still pay it")
+		o.cancelAs(clerk, protocol.Deposits, "a")
+		o.pay("ANA,5,a\n")
+		o.expectSent(1)
 	})
 }
 
-// A node may hold the transaction behind a gap in its nonces, where it does not count as pending.
-func TestARowThatAnEarlierPayerSentMustBeCancelledThoughNoNodeShowsIt(t *testing.T) {
-	for name, send := range map[string]func(*office){
-		"a run saw it in a block": func(o *office) { o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent }) },
-		"an older release sent it": func(o *office) {
-			o.abandon("ANA,5,a\n")
-			o.Halt(protocol.Ashgrove, false)
-			o.awaitSent(1)
-			o.Archive = o.t.TempDir()
-			results := string(must.Get(os.ReadFile(ResultsPath(o.Path))))
-			written(o.t, ResultsPath(o.Path), regexp.MustCompile(`(?m)(,[^,\n]*){4}$`).ReplaceAllString(results, ""))
-		},
-		"no run saw it": func(o *office) {
-			o.abandon("ANA,5,a\n")
-			o.Halt(protocol.Ashgrove, false)
-			o.awaitSent(1)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inOffice(t, func(o *office) {
-				o.approve()
-				reorg := o.fork()
-				send(o)
-				reorg()
-				o.takeOver(gatewaytest.Treasury)
-				o.refuses("ANA,5,a\n", "may still pay it, since it has sent it")
-				must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("a")))
-				o.pay("ANA,5,a\n")
-				o.expectSent(1)
-			})
-		})
-	}
-}
-
-func TestAnEarlierPayerOfWhomThereIsNoRecordMustCancelTheUnpaidRows(t *testing.T) {
+func TestARowWhoseReferenceAndAmountHaveBothChangedIsPaidOnlyByChoice(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.pay("ANA,5,a\n")
+		o.pay("ANA,5,a\nBEN,6,rent\n")
+		must.Get(o.plan("ANA,5,a\nBEN,6,rent\nBEN,7,bonus\n"))
+		o.refuses("BEN,7,rent for May\n", `has a row for its recipient, "rent", that the file has lost`)
 		o.moveToAnotherFolder()
-		o.Archive, o.Earlier = o.t.TempDir(), []common.Address{clerk.Address()}
-		o.useGateway(1_000)
-		o.refuses("ANA,5,a\nBEN,6,b\n", "may still pay it")
-		o.EarlierPayerStopped = true
-		must.Get(o.plan("ANA,5,a\nBEN,6,b\n"))
-		o.EarlierPayerStopped = false
-		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("b")))
-		o.pay("ANA,5,a\nBEN,6,b\n")
-		o.expectSent(2)
+		o.refuses("ANA,5,a\nBEN,7,rent for May\n", "if it is another payment, add --new-payments")
+		o.NewPayments = true
+		o.pay("ANA,5,a\nBEN,7,rent for May\n")
+		o.expectSent(3)
 	})
 }
 
 func TestARowUnderAnotherReferenceIsPaidOnlyByChoice(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.pay("ANA,5,007\nBEN,6,rent\n")
+		o.pay("ANA,5.00,007\nBEN,6,rent\n")
 		o.moveToAnotherFolder()
 		o.refuses("ANA,5,7\n", `was "007"`)
-		o.refuses("ANA,5,007\nBEN,6,rent for May\n", "--new-payments")
+		o.refuses("ANA,5.00,007\nBEN,6,rent for May\n", "--new-payments")
 		must.Get(o.plan("ANA,5,June ana\nBEN,6,June ben\n")) // With a new name and only new references, it is another payroll.
 
 		o.NewPayments = true
-		o.abandon("ANA,5,007\nBEN,6,rent for May\n")
+		o.abandon("ANA,5.00,007\nBEN,6,rent for May\n")
 		o.Halt(protocol.Ashgrove, false)
 		o.NewPayments = false
-		o.pay("ANA,5,007\nBEN,6,rent for May\n")
+		o.pay("ANA,5.00,007\nBEN,6,rent for May\n")
 		o.expectSent(3)
 	})
 }
@@ -190,19 +149,6 @@ func TestWhichReferencesAreAlike(t *testing.T) {
 	}
 }
 
-func TestAStoppedRunThatTookOverFromAnotherPayerCarriesOn(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.pay("ANA,5,a\n")
-		o.useGateway(1_000)
-		o.Earlier = []common.Address{clerk.Address()}
-		o.abandon("ANA,5,a\nBEN,6,b\n")
-		finish := o.start("ANA,5,a\nBEN,6,b\nBEN,7,c\n")
-		o.Halt(protocol.Ashgrove, false)
-		finish()
-		o.expectSent(3)
-	})
-}
-
 func TestTheResultsKeepARemovedRowForAsLongAsItMayBePaid(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()
@@ -236,68 +182,14 @@ func TestARowThatACopyCorrectsIsStillTheEarlierPayers(t *testing.T) {
 	})
 }
 
-// takeOver makes a key the payer, in place of the present one.
-func (o *office) takeOver(key client.Key) {
-	o.Earlier, o.EarlierPayerStopped = []common.Address{o.Payer.Address}, true
-	o.Payer.Address, o.Route = key.Address(), Direct(o.Bridge, key)
-}
-
-func TestARowThatItsFirstPayerTookBackIsDoubtedAgain(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.approve()
-		both := []common.Address{clerk.Address(), gatewaytest.Treasury.Address()}
-		for _, next := range []client.Key{gatewaytest.Treasury, clerk} {
-			must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // The run is killed before it sends.
-			o.takeOver(next)
-			o.Earlier = both
-		}
-		o.abandon("ANA,5,a\n")
-		o.takeOver(gatewaytest.Treasury)
-		o.Earlier = both
-		o.refuses("ANA,5,a\n", "it has a transaction that waits for a block")
-	})
-}
-
-func TestARowThatItsFirstPayerTookBackOnAnotherMachineIsDoubtedAgain(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.approve()
-		first := o.Options
-		o.takeOver(gatewaytest.Treasury)
-		must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // The run is killed before it sends.
-		second := o.Options
-
-		o.Options = first
-		o.moveToAnotherFolder()
-		o.Archive = o.t.TempDir()
-		o.abandon("ANA,5,a\n")
-
-		o.Options = second
-		for _, o.EarlierPayerStopped = range []bool{true, false} {
-			o.refuses("ANA,5,a\n", "it has a transaction that waits for a block")
-		}
-	})
-}
-
-func TestATreasurysRowThatOnlyAshgroveHasCancelledIsStillItsOwn(t *testing.T) {
-	inOffice(t, func(o *office) {
-		must.Get(o.Bridge.Cancel(o.ctx, gatewaytest.Treasury, protocol.Deposits, client.Text("b")))
-		o.useGateway(1_000)
-		o.Payer.Direction = protocol.Payouts
-		o.pay("ANA,5,a\n") // From here on it has a linked batch on Brindle.
-		o.moveToAnotherFolder()
-		o.Payer.Direction = protocol.Deposits
-		o.refuses("BEN,6,b\n", "cancel it again")
-		o.takeOver(clerk)
-		o.refuses("BEN,6,b\n", "may still pay it")
-	})
-}
-
 func TestAPayerThatGetsItsPayrollBackIsNotItsOwnEarlierPayer(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay(wages(0, 1))
 		o.takeOver(gatewaytest.Treasury)
+		o.cancelAs(clerk, protocol.Deposits, "wage 0000001")
 		o.pay(wages(0, 2))
 		o.takeOver(clerk)
+		o.cancelAs(gatewaytest.Treasury, protocol.Deposits, "wage 0000002")
 		o.pay(wages(0, 3))
 		o.expectSent(3)
 	})

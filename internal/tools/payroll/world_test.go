@@ -1,8 +1,10 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"log/slog"
 	"net/http"
@@ -41,7 +43,7 @@ type office struct {
 	wire     wire
 	treasury *gatewaytest.Payer
 	daily    *protocol.Amount // the limit of the next gateway's API key
-	header   string
+	named    *Payer           // by the next run's file, if that is not its payer
 	isHeld   atomic.Bool
 	said     strings.Builder
 }
@@ -49,7 +51,7 @@ type office struct {
 func inOffice(t *testing.T, test func(*office)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t, header: header, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
+		o := &office{t: t, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
 		time.Sleep(7 * time.Millisecond) // Blocks come at whole seconds, and must not race with the steps of a test.
 		var cancel context.CancelFunc
 		o.ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
@@ -69,8 +71,10 @@ func byBothRoutes(t *testing.T, test func(*office)) {
 }
 
 // useGateway starts a real gateway whose queue holds so many payments, and makes it the route.
-func (o *office) useGateway(queue int) {
-	o.treasury = o.StartSponsor(o.t, o.t.TempDir(), o.screen)
+func (o *office) useGateway(queue int) { o.useGatewayIn(o.t.TempDir(), queue) }
+
+func (o *office) useGatewayIn(folder string, queue int) {
+	o.treasury = o.StartSponsor(o.t, folder, o.screen)
 	o.gateway = intake.New(intake.Options{
 		Store: o.treasury.Store, Deployment: o.Deployment, Treasury: gatewaytest.Treasury.Address(),
 		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
@@ -105,7 +109,12 @@ func (o *office) plan(rows string) (*Run, error) {
 		o.Route = newGateway(last.client, last.account)
 	}
 	options := o.Options
-	options.Rows = must.Get(Load(written(o.t, o.Path, o.header+rows)))
+	named := cmp.Or(o.named, &o.Payer)
+	text := []byte("payer,direction," + header)
+	for line := range strings.Lines(rows) {
+		text = fmt.Appendf(text, "%s,%s,%s", named.Address, named.Direction, line)
+	}
+	options.Rows = must.Get(Load(written(o.t, o.Path, string(text))))
 	run, err := Plan(o.ctx, options)
 	if err == nil {
 		err = run.CheckMeans(o.ctx)

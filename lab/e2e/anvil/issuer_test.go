@@ -87,7 +87,7 @@ func (w fiatWorld) transfer() {
 	receipt := w.ashgrove.transact(&w.ashgrove.Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: refused, Amount: dollars(7)}))
 	alice.expect(0, "minted", "deposit", "900", "--wait")
 	alice.expect(0, "", "burn", "150", "--to", bob.Hex())
-	alice.write("payroll.csv", fmt.Sprintf("recipient,amount,reference\n%s,20,first\n%s,30,second\n", bob, bob))
+	alice.write("payroll.csv", fmt.Sprintf("recipient,amount,reference,payer,direction\n%s,20,first,%s,payouts\n%[1]s,30,second,%[2]s,payouts\n", bob, alice.account))
 	alice.expect(0, "paid", "pay", "payroll.csv", "--burn", "--yes")
 	alice.expect(3, "refunded", "status", receipt.TxHash.Hex(), "--wait")
 	w.ashgrove.awaitBalance(bob, 200)

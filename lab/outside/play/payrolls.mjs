@@ -10,7 +10,8 @@ const LONGEST_RUN_MS = 300_000
 
 /** All six decimals, since three would be ambiguous. */
 const exactly = ({ amount }) => (amount / UNIT).toFixed(6)
-const table = (rows, header, separator, cells) => [header, ...rows.map(cells)].map((row) => `${row.join(separator)}\r\n`).join('')
+const table = (rows, header, separator, cells) =>
+  [['payer', 'direction', ...header], ...rows.map((row) => [...row.named, ...cells(row)])].map((row) => `${row.join(separator)}\r\n`).join('')
 
 /** Ways in which a spreadsheet saves the same rows. */
 export const SAVED_AS = {
@@ -47,10 +48,11 @@ export class Payroll {
   add = (count, options) => this.rows.push(...this.draft(count, options))
   loseResults = () => rmSync(this.results, { force: true })
 
-  /** Saves the rows in a new order, and runs the command. It is killed when `signal` aborts. */
-  async run({ rows = this.rows, flags = this.flags, as = 'plain', signal } = {}) {
+  /** Saves the rows in a new order, names the `payer`, and runs the command. It is killed when `signal` aborts. */
+  async run({ rows = this.rows, flags = this.flags, as = 'plain', payer = this.payer, signal } = {}) {
     const shuffled = rows.map((row) => [Math.random(), row]).sort(([a], [b]) => a - b)
-    writeFileSync(this.file, SAVED_AS[as](shuffled.map(([, row]) => row)))
+    const named = [payer.address, this.ledger === 'brindle' ? 'payouts' : 'deposits']
+    writeFileSync(this.file, SAVED_AS[as](shuffled.map(([, row]) => ({ ...row, named }))))
     const args = ['pay', this.file, '--yes', ...(this.ledger === 'brindle' ? ['--burn'] : []), ...flags]
     const { result, ...times } = await timed(() => this.network.run(args, LONGEST_RUN_MS, signal))
     const results = existsSync(this.results) ? parseCsv(readFileSync(this.results, 'utf8')) : []

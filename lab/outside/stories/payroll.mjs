@@ -61,7 +61,10 @@ async function tryMistakes(stage, deposits, other, viaGateway) {
   await expectExit(stage, 'a paid row cannot be changed', 2, /row \d+/, deposits.run({ rows: [{ ...first, amount: first.amount + UNIT }, ...rest] }))
   deposits.add(20, { payer: other })
   const flags = [...asOther.flags, '--earlier-payer', deposits.payer.address]
-  await expectExit(stage, 'another key finishes the file with `--earlier-payer`', 0, /paid/, deposits.finish({ flags }))
+  await expectExit(stage, 'another key takes no row that the first may still pay', 2, /may still pay/, deposits.run({ flags, payer: other }))
+  const cancel = ['cancel', 'deposit', ...deposits.rows.slice(-20).flatMap(({ text }) => ['--ref', text]), ...deposits.flags]
+  await expectExit(stage, 'the first key cancels the unpaid rows', 0, /cancelled/, stage.network.run(cancel, 120_000))
+  await expectExit(stage, 'another key finishes the file with `--earlier-payer`', 0, /paid/, deposits.finish({ flags, payer: other }))
 }
 
 export default {

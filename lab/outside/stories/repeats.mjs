@@ -24,19 +24,22 @@ function reach(status, ...orders) {
   return eventually(`${orders.map(({ key }) => key)} to be ${status}`, haveReached, 150)
 }
 
-async function atBothSpeeds(stage, viaGateway, [speed, other]) {
-  const [{ gateway }, fields] = [company, { ledger_reference: `first as ${speed}` }]
-  const first = payment(true, speed, fields)
+async function atBothSpeeds(stage, viaGateway) {
+  const [{ gateway }, fields] = [company, { ledger_reference: 'at either speed' }]
+  const [instant, first] = [payment(false, 'instant', fields), payment(true, 'treasury', fields)]
+  note(stage, 'an instant payment takes no `ledger_reference`', 'invalid_request', (await gateway.create(instant)).code)
   await gateway.create(first)
-  note(stage, `a reference is not taken again as ${other}`, 'reference_in_use', (await gateway.create(payment(false, other, fields))).code)
+  const refused = payment(false, 'treasury', fields)
+  note(stage, 'a reference is not taken again', 'reference_in_use', (await gateway.create(refused)).code)
   await reach('succeeded', first)
-  const payroll = new Payroll(stage, speed, 'ashgrove', company.treasury, viaGateway)
-  await expectExit(stage, `a payroll finds it paid as ${speed}`, 0, /paid/, payroll.finish({ rows: [{ ...first, text: fields.ledger_reference }] }))
+  const payroll = new Payroll(stage, 'paid', 'ashgrove', company.treasury, viaGateway)
+  await expectExit(stage, 'a payroll finds it paid', 0, /paid/, payroll.finish({ rows: [{ ...first, text: fields.ledger_reference }] }))
 
   const isPruned = async () => (await gateway.ask('get', `payments/${gateway.ids.get(first.amount)}`)).code === 'payment_pruned'
   await eventually('the retention to pass', () => seconds(1).then(isPruned), 240)
   note(stage, 'a repeat after the retention gets its end', 'succeeded', (await gateway.create(first)).json.status)
-  await gateway.create(payment(false, other, fields))
+  note(stage, 'a refused key stays refused after the retention', 'reference_in_use', (await gateway.create(refused)).code)
+  await gateway.create(payment(false, 'treasury', fields))
 }
 
 async function inQuotes(stage) {
@@ -159,8 +162,7 @@ export default {
     await Promise.all([faults.reorg('ashgrove', { depth: 5, drop_share: 1 }), faults.reorg('brindle', { depth: 2, drop_share: 1 })])
     await users.sendEveryKind()
     const scenes = [
-      atBothSpeeds(stage, viaGateway, ['instant', 'treasury']),
-      atBothSpeeds(stage, viaGateway, ['treasury', 'instant']),
+      atBothSpeeds(stage, viaGateway),
       inQuotes(stage),
       byThePublicRoute(stage),
       ...['withdrawn', 'denied'].map((fate) => byAStranger(stage, fate)),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/big"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +23,8 @@ import (
 type Link struct {
 	ledgers              *Ledgers
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
-	roundTrip, logDelay  atomic.Int64
-	slowBlock, firstLogs atomic.Uint64
+	roundTrip            atomic.Int64
+	slowBlock            atomic.Uint64
 	refuses              atomic.Bool
 	silent, lagging      atomic.Pointer[ledger]
 	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
@@ -53,9 +52,6 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
 
-// DelayLogs makes every request for Ashgrove's logs take that much longer.
-func (k *Link) DelayLogs(delay time.Duration) { k.logDelay.Store(int64(delay)) }
-
 // PruneLogs has the nodes refuse every request for the logs of a block that exists now.
 func (k *Link) PruneLogs() {
 	k.ledgers.mu.Lock()
@@ -66,9 +62,6 @@ func (k *Link) PruneLogs() {
 		k.keptFrom[l] = l.Tip().Number + 1
 	}
 }
-
-// HideLogsBefore has the nodes leave out the logs of earlier blocks in silence, as pruned ones may.
-func (k *Link) HideLogsBefore(block uint64) { k.firstLogs.Store(block) }
 
 // RefuseTransactions has the nodes answer all other requests.
 func (k *Link) RefuseTransactions(refuses bool) { k.refuses.Store(refuses) }
@@ -228,15 +221,11 @@ func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log
 		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
 		<-ctx.Done()
 	}
-	if n.ledger == &n.link.ledgers.ledgers[protocol.Ashgrove] {
-		service.Sleep(ctx, time.Duration(n.link.logDelay.Load()))
-	}
 	return serve(ctx, n, func() ([]types.Log, error) {
 		if query.FromBlock != nil && query.FromBlock.Uint64() < n.link.keptFrom[n.ledger] {
 			return nil, refusal("pruned history unavailable")
 		}
-		logs, err := n.ledger.Logs(ctx, query)
-		return slices.DeleteFunc(logs, func(log types.Log) bool { return log.BlockNumber < n.link.firstLogs.Load() }), err
+		return n.ledger.Logs(ctx, query)
 	})
 }
 
