@@ -1,0 +1,267 @@
+package gatewaysim
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// The ways in which a run can fail.
+const (
+	paidTwice   = "paid twice"   // a key pays once
+	endChanged  = "end changed"  // an end never changes
+	falseEnd    = "false end"    // and is true
+	lostPayment = "lost payment" // though the database had lost nothing
+	moneyAstray = "money astray" // the treasury has spent what no key explains
+	falseAlarm  = "false alarm"  // it asked for a recovery, though the database had lost nothing
+	notPaid     = "not paid"     // though nothing was wrong with the payment
+	stalled     = "stalled"      // after the faults had ended
+	wrongAnswer = "wrong answer"
+	crashed     = "crashed"
+)
+
+// patience is how long anything may take once the faults have ended.
+func (w *world) patience() time.Duration {
+	if w.isUndermined {
+		return 100 * time.Second // Nothing is demanded, so it only gives a second payment the time to be made.
+	}
+	return 8 * time.Minute
+}
+
+// purpose is one recipient and amount on one ledger. Twins share one, and so do keys with one reference.
+//
+// The judge counts payments by the token's own logs, and so needs no format of the gateway or the bridge. Up to six purposes
+// share a recipient, and each adds 1 to a different decimal of what it has received.
+type purpose struct {
+	side   protocol.Side
+	to     common.Address
+	amount protocol.Amount
+	digit  protocol.Amount
+	// isOnce means that a reference lets only one of its keys be paid.
+	isOnce bool
+	keys   []*key
+}
+
+func (w *world) newPurpose(direction protocol.Direction, dollars int) *purpose {
+	p := &purpose{side: direction.Destination(), to: common.BigToAddress(big.NewInt(int64(0x10000 + len(w.purposes)))), digit: 1}
+	if n := len(w.purposes); n > 0 && w.purposes[n-1].digit*10 < protocol.Unit && w.chance(0.5) {
+		p.to, p.digit = w.purposes[n-1].to, w.purposes[n-1].digit*10
+	}
+	p.amount = protocol.Amount(dollars)*protocol.Unit + p.digit
+	w.purposes = append(w.purposes, p)
+	return p
+}
+
+func (p *purpose) timesPaid(at *block) int { return int(at.received[p.to] / p.digit % 10) }
+
+// count returns how many payments some of its keys stand for.
+func (p *purpose) count(matches func(*key) bool) (n int) {
+	for _, k := range p.keys {
+		if matches(k) && (n == 0 || !p.isOnce) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *purpose) String() string {
+	text := fmt.Sprintf("%s to %x on %s, for", p.amount, p.to[18:], p.side)
+	for _, k := range p.keys {
+		text += fmt.Sprintf(" %s (%s %s)", k.name, k.last.Status, k.last.Reason.Code)
+	}
+	return text
+}
+
+// told is what the gateway has said of a key.
+type told struct {
+	offeredAt time.Time
+	id        string
+	last      payments.Progress
+	// known is the number of losses before the last request that got a definite answer, and acknowledged the same for the last that showed the payment.
+	known, acknowledged int
+	acknowledgedAt      time.Time
+	refused             *payments.Error
+	mustRepeat          bool
+
+	end payments.Status
+	// endedIn is the number of losses before the last request that showed its end, and endedAt when the first of those was answered.
+	endedIn int
+	endedAt time.Time
+}
+
+func (k *key) isEndedUnpaid() bool {
+	return k.end == payments.Failed || k.end == payments.Cancelled || k.end == payments.Refunded
+}
+
+func (k *key) hasSucceeded() bool { return k.end == payments.Succeeded }
+
+// judgeLedgers runs after every block and every end.
+func (w *world) judgeLedgers() {
+	for _, p := range w.purposes {
+		w.judgePurpose(p)
+	}
+}
+
+func (w *world) judgePurpose(p *purpose) {
+	l := w.ledgers[p.side]
+	switch paid := p.timesPaid(l.head()); {
+	case paid > p.count(func(*key) bool { return true }):
+		w.fail(paidTwice, "the ledger has paid %d times %s", paid, p)
+	case paid > p.count(func(k *key) bool { return !k.isEndedUnpaid() }):
+		w.fail(falseEnd, "the ledger has paid %d times %s", paid, p)
+	case p.timesPaid(l.final(0)) < p.count((*key).hasSucceeded):
+		w.fail(falseEnd, "final blocks have paid only %d times %s", p.timesPaid(l.final(0)), p)
+	}
+}
+
+// created judges a definite answer to a request for a payment.
+func (w *world) created(k *key, asked question, payment *payments.Payment, refused *payments.Error) {
+	k.known, k.mustRepeat = max(k.known, asked.losses), false
+	if refused == nil {
+		w.shown(k, asked, *payment)
+		return
+	}
+	if k.refused == nil {
+		w.logf("%s is refused: %s: %v", k.name, refused.Code, refused)
+	}
+	k.refused = refused
+	w.reached("refused: " + string(refused.Code))
+	w.forgotten(k, asked, refused)
+	switch isExcused := refused.Code == payments.ReferenceInUse && len(k.purpose.keys) > 1 || refused.Code == payments.OrderExpired && k.isShortLived; {
+	case k.end != "" && asked.at.After(k.endedAt):
+		w.fail(endChanged, "%s had ended as %s, and is now refused: %v", k.name, k.end, refused)
+	case !isExcused:
+		w.fail(wrongAnswer, "%s is refused as %s: %v", k.name, refused.Code, refused)
+	}
+}
+
+// forgotten judges an answer by which the gateway does not have a payment.
+func (w *world) forgotten(k *key, asked question, refused *payments.Error) {
+	if k.id != "" && k.acknowledged == w.losses && asked.at.After(k.acknowledgedAt) {
+		w.fail(lostPayment, "%s was acknowledged, and now gets %s: %v", k.name, refused.Code, refused)
+	}
+}
+
+// shown judges an answer that describes a payment as it is.
+func (w *world) shown(k *key, asked question, payment payments.Payment) {
+	if k.id == "" || asked.losses > k.acknowledged {
+		k.acknowledged, k.acknowledgedAt = asked.losses, time.Now()
+		// The gateway keeps a number's place in the window only if it knows of the order before it sends a later one.
+		k.mayLeaveWindow = k.mayLeaveWindow || slices.ContainsFunc(w.keys, func(later *key) bool {
+			return later.pushesOut(k) && (k.id != "" || later.offeredAt != k.offeredAt && !later.offeredAt.IsZero())
+		})
+	}
+	if k.id != "" && payment.ID != k.id {
+		w.fail(wrongAnswer, "%s had the ID %s, and now has %s", k.name, k.id, payment.ID)
+	}
+	k.id = payment.ID
+	if payment.Status != k.last.Status || payment.Reason.Code != k.last.Reason.Code {
+		w.logf("%s is %s %s %s", k.name, payment.Status, payment.Reason.Code, payment.Reason.Message)
+		w.reached(strings.TrimSpace(fmt.Sprintf("shown: %s %s", payment.Status, payment.Reason.Code)))
+	}
+	if k.last = payment.Progress; payment.Status.Ended() {
+		w.ended(k, asked, payment)
+	} else if k.end != "" && k.endedIn == w.losses && asked.at.After(k.endedAt) {
+		w.fail(endChanged, "%s had ended as %s, and is now %s", k.name, k.end, payment.Status)
+	}
+}
+
+// ended judges an end, in an answer or an event.
+func (w *world) ended(k *key, asked question, payment payments.Payment) {
+	if k.end != "" && k.end != payment.Status {
+		w.fail(endChanged, "%s had ended as %s, and has now ended as %s %+v", k.name, k.end, payment.Status, payment.Reason)
+	}
+	if k.end != "" && asked.losses > k.endedIn {
+		w.reached("ended again after a loss: " + string(k.end))
+	}
+	isFirst := k.end == ""
+	if k.end, k.last = payment.Status, payment.Progress; asked.losses > k.endedIn {
+		k.endedIn, k.endedAt = asked.losses, time.Now()
+	}
+	if !isFirst {
+		return
+	}
+	w.logf("%s has ended as %s %s", k.name, k.end, payment.Reason.Code)
+	w.judgePurpose(k.purpose)
+	if k.isEndedUnpaid() {
+		w.submitByStranger(k) // The ledger must refuse it.
+	}
+	if !k.hasSucceeded() && !k.mayEndAs(payment.Progress) {
+		w.fail(notPaid, "%s, which is %s, has ended as %s %+v", k.name, k.describe(), k.end, payment.Reason)
+	}
+}
+
+// mayEndAs reports whether a payment has a cause to end unpaid in that way.
+func (k *key) mayEndAs(end payments.Progress) bool {
+	if end.Status == payments.Cancelled {
+		return k.isUnwanted
+	}
+	return end.Status == payments.Failed && (k.isDenied || k.isShortLived || k.mayLeaveWindow || k.purpose.isOnce && len(k.purpose.keys) > 1)
+}
+
+// alarmed judges the gateway's word that it needs a recovery.
+func (w *world) alarmed(asked question, refused *payments.Error) {
+	if w.losses == 0 {
+		w.fail(falseAlarm, "%v", refused)
+	}
+	w.alarmAt = asked.at
+}
+
+// settle demands that every payment ends, and that a last repeat of every request changes nothing.
+func (w *world) settle() {
+	isOpen := func(k *key) bool {
+		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
+		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused
+	}
+	for range 2 {
+		if !await(w.patience(), func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
+			if i := slices.IndexFunc(w.keys, isOpen); i >= 0 {
+				w.fail(stalled, "%s, which is %s, is %s %+v", w.keys[i].name, w.keys[i].describe(), w.keys[i].last.Status, w.keys[i].last.Reason)
+			} else {
+				w.fail(stalled, "the gateway keeps sending, or asking for recoveries")
+			}
+		}
+		for _, k := range w.keys {
+			k.mustRepeat = true
+		}
+	}
+	if !w.isUndermined {
+		w.balanceBooks()
+	}
+}
+
+// isQuiet reports that nothing is on its way across the bridge.
+func (w *world) isQuiet() bool {
+	for _, l := range w.ledgers {
+		for lane, consumed := range l.status().Consumed() {
+			if consumed.Count < uint64(len(l.other().head().outbox[lane])) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// balanceBooks wants the treasury to have spent exactly what its keys' recipients have received.
+func (w *world) balanceBooks() {
+	var paid protocol.Amount
+	for _, p := range w.purposes {
+		times := p.timesPaid(w.ledgers[p.side].head())
+		if len(p.keys) > 0 && p.keys[0].request.Order == nil {
+			paid += protocol.Amount(times) * p.amount
+		}
+		if times > p.count(func(k *key) bool { return k.hasSucceeded() || k.end == "" && k.id != "" }) {
+			w.fail(falseEnd, "the ledger has paid %d times %s", times, p)
+		}
+	}
+	if left := w.treasuryHolds(); left+paid != w.opening {
+		w.fail(moneyAstray, "the treasury had %s, has %s, and has paid %s", w.opening, left, paid)
+	}
+}

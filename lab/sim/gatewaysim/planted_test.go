@@ -1,0 +1,58 @@
+package gatewaysim_test
+
+import (
+	"flag"
+	"regexp"
+	"testing"
+
+	"trestle.example/trestle/lab/sim/gatewaysim"
+)
+
+var plant = flag.Bool("plant", false, "build each planted bug, and search for it")
+
+const gateway = "internal/services/gateway/"
+
+// bugs once paid twice, or paid what they had called unpaid. Each is named after its file in journal/bugs.
+var bugs = []struct {
+	name    string
+	story   uint64
+	foundAs string // a pattern for the violation
+	edits   []edit
+}{
+	{
+		"guard-1: pruning forgets the key", gatewaysim.Storm, "paid twice|end changed",
+		[]edit{{gateway + "store/accept.go", "case isKept:", "case isKept && false:"}},
+	},
+	{
+		"world-4: a key in quotes is another key", gatewaysim.Storm, "paid twice|wrong answer",
+		[]edit{{gateway + "store/accept.go", "range [...]ID{c.ID, c.twin}", "range [...]ID{c.ID}"}},
+	},
+	{
+		"known-1: a recovery reads only part of the chain", gatewaysim.OneLoss, "paid twice|end changed",
+		[]edit{{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", "for _, payment := range link.Payments {\nif link.Block+20 < l.at.Cut.Block { break }"}},
+	},
+	{
+		"ops-4: a cancellation leaves no trace outside the database", gatewaysim.OneLoss, "false end|end changed",
+		[]edit{{gateway + "work.go", "db.RequireWitness()", ""}},
+	},
+}
+
+// Without -plant, this only checks that each bug still fits the code.
+func TestPlantedBugsAreFound(t *testing.T) {
+	const seeds = 500
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			if edited(t, productRoot, bug.edits); !*plant {
+				return
+			}
+			played, isIt := 0, regexp.MustCompile("^("+bug.foundAs+") at ")
+			for result := range search(t.Context(), build(t, bug.edits...), bug.story+gatewaysim.Stories, seeds, gatewaysim.Stories) {
+				if played++; isIt.MatchString(result.Violation) {
+					t.Logf("after %d seeds, seed %d: %s", played, result.Seed, result.Violation)
+					return
+				}
+			}
+			t.Fatalf("%d seeds did not find it as %q", seeds, bug.foundAs)
+		})
+	}
+}

@@ -1,0 +1,227 @@
+package gatewaysim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/statement"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+const apiSecret = "simulated"
+
+var (
+	treasuryKey, sponsorKey = evmtest.Key("treasury"), evmtest.Key("sponsor")
+
+	errKilled = errors.New("the process has been killed")
+)
+
+// process is a replica, or one run of `trestle gateway recover`. It freezes and dies at its edges: its goroutines run on, but
+// nothing that they do gets out.
+type process struct {
+	w      *world
+	name   string
+	server *server
+	nodes  [2][]*node
+	// distance is the time that a message takes to or from a node.
+	distance time.Duration
+
+	api  http.Handler
+	life context.Context
+	stop context.CancelFunc
+
+	isDead, lacksDatabase bool
+	frozenUntil           time.Time
+	// sentAt is when it last sent a transaction, which tells the leader from the others.
+	sentAt time.Time
+	ambush ambush
+}
+
+// ambush is a fault that waits for a process to pass an edge.
+type ambush struct {
+	at edge
+	do func(*process)
+}
+
+type edge int
+
+const (
+	atOnce edge = iota
+	beforeCommit
+	afterCommit
+	beforeSend
+	afterSend
+)
+
+func (w *world) newProcess(name string) *process {
+	w.starts++
+	p := &process{w: w, name: fmt.Sprint(name, "#", w.starts), server: w.server, distance: w.seconds(0.0005, w.farthest)}
+	p.server.users++
+	p.life, p.stop = context.WithCancel(context.Background())
+	for side, l := range w.ledgers {
+		for range w.nodesEach {
+			n := &node{ledger: l, process: p, dropsOrphans: w.chance(0.3)}
+			if w.chance(w.lateStarts) {
+				w.reached("started on a node that lags")
+				w.during(w.seconds(5, 30), set(&n.lag, w.seconds(2, 30)))
+			}
+			p.nodes[side] = append(p.nodes[side], n)
+		}
+	}
+	w.logf("%s starts", p.name)
+	return p
+}
+
+// travel takes a message into or out of the process.
+func (p *process) travel(ctx context.Context, distance time.Duration) error {
+	if !p.isDead {
+		time.Sleep(distance)
+	}
+	for !p.isDead && time.Now().Before(p.frozenUntil) {
+		service.Sleep(p.life, time.Until(p.frozenUntil))
+	}
+	if p.isDead {
+		time.Sleep(time.Millisecond) // A loop that ignores its context still lets time pass.
+		return errKilled
+	}
+	return ctx.Err()
+}
+
+func (p *process) pass(e edge) {
+	if waiting := p.ambush; waiting.do != nil && waiting.at == e {
+		p.ambush = ambush{}
+		waiting.do(p)
+	}
+}
+
+func (p *process) kill() {
+	if !p.isDead {
+		p.w.logf("%s is killed", p.name)
+	}
+	p.isDead = true
+	p.server.cut(p)
+	p.stop()
+}
+
+func (p *process) quorum(side protocol.Side) *ethrpc.Quorum {
+	var nodes []ethrpc.Client
+	for _, n := range p.nodes[side] {
+		nodes = append(nodes, n)
+	}
+	return ethrpc.NewQuorum(nodes...)
+}
+
+func (p *process) openClient() *client.Client {
+	return must.Get(client.OpenThrough(client.Config{Deployment: p.w.bridge.Deployment}, p.quorum))
+}
+
+func (p *process) openStore(ctx context.Context) (*store.Store, error) {
+	return store.OpenThrough(ctx, p.server.path, p.w.bridge.Deployment, treasuryKey.Address(), func(db *database.DB) { p.server.connect(p, db) })
+}
+
+// Write takes the process's output into the trace.
+func (p *process) Write(line []byte) (int, error) {
+	if !p.isDead {
+		p.w.logf("%s: %s", p.name, strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}
+
+func (p *process) log() *slog.Logger {
+	timeless := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+			return slog.Attr{}
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: timeless}))
+}
+
+// startReplica is `trestle gateway`.
+func (w *world) startReplica(index int) {
+	p := w.newProcess(fmt.Sprint("replica ", index))
+	config := gateway.DefaultConfig()
+	config.Listen, config.Float, config.Retention.Duration = p.name, w.float, w.retention
+	config.APIKeys = []intake.APIKey{{Name: "company", SHA256: intake.HashSecret(apiSecret), Scopes: intake.Scopes}}
+	if len(w.replicas) > 1 {
+		config.Database = "postgres://shared"
+	}
+	around := gateway.Surroundings{
+		Deployment: w.bridge.Deployment, Key: treasuryKey, SponsorKey: treasuryKey, Bridge: p.openClient(), OpenStore: p.openStore,
+		Log: p.log(), Metrics: prometheus.NewRegistry(),
+	}
+	if w.hasSponsorKey {
+		around.SponsorKey = sponsorKey
+	}
+	if w.hasHook {
+		around.Screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if err := p.travel(ctx, p.distance); err != nil {
+				return nil, err
+			}
+			decisions, err := w.screen(candidates)
+			return decisions, errors.Join(err, p.travel(ctx, p.distance))
+		}
+	}
+	for side, nodes := range p.nodes {
+		around.BookLedgers[side] = statement.Ledger{Nodes: p.quorum(protocol.Side(side)), Token: nodes[0].contract.End.Token, Transactions: nodes[0].costs}
+	}
+	replica := gateway.NewReplica(config, around)
+	p.api, w.replicas[index] = replica, p
+	go func() {
+		defer func() { p.server.users-- }()
+		defer around.Bridge.Close()
+		if err := replica.Work(p.life); !p.isDead {
+			w.fail(crashed, "%s has stopped: %v", p.name, err)
+		}
+	}()
+}
+
+// costs reads a block for the statements.
+func (n *node) costs(ctx context.Context, number uint64, accounts []common.Address) ([]statement.Transaction, error) {
+	return ask(ctx, n, func(blocks []*block) (own []statement.Transaction, _ error) {
+		if number >= uint64(len(blocks)) {
+			return nil, ethrpc.ErrNotFound
+		}
+		for _, r := range blocks[number].receipts {
+			if r.signed != nil && slices.Contains(accounts, r.From) {
+				cost := store.Cost{Block: number, Account: r.From, Hash: r.Hash, Gas: new(big.Int).SetUint64(r.GasUsed), Value: r.signed.Value(), HasReverted: r.Err != nil}
+				own = append(own, statement.Transaction{Cost: cost, Nonce: r.signed.Nonce()})
+			}
+		}
+		return own, nil
+	})
+}
+
+// recover is `trestle gateway recover --pay-queued --cancel`.
+func (p *process) recover(cancel []string) error {
+	defer func() { p.server.users-- }()
+	db, err := p.openStore(p.life)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	ledgers := p.openClient()
+	defer ledgers.Close()
+	return recovery.Run(p.life, recovery.Config{Client: ledgers, Key: treasuryKey, Store: db, Cancel: cancel, PayQueued: true, Out: p})
+}

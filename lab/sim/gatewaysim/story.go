@@ -1,0 +1,111 @@
+package gatewaysim
+
+import (
+	"slices"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+// settings are what a seed draws before its story begins.
+type settings struct {
+	depths            [protocol.Lanes]uint32
+	ashgroveBlockTime time.Duration
+	nodesEach         int     // of each ledger, for each process
+	farthest          float64 // seconds from a process to its nodes
+	databaseDistance  time.Duration
+	// lateStarts is the chance that a new process has a node that lags.
+	lateStarts float64
+
+	float     protocol.Amount
+	retention time.Duration
+	// A lean treasury starts without backed tokens, so it must refill its float, and makes no payouts.
+	isLean                 bool
+	hasSponsorKey, hasHook bool
+}
+
+func (w *world) drawSettings() {
+	w.settings = settings{
+		depths:            pick(w, [...]uint32{2, 3, 4}, [...]uint32{3, 4, 6}, [...]uint32{3, 4, 6}, [...]uint32{5, 6, 8}),
+		ashgroveBlockTime: time.Duration(pick(w, 2, 2, 3, 4)) * time.Second,
+		nodesEach:         pick(w, 1, 1, 1, 1, 3),
+		farthest:          pick(w, 0.002, 0.02, 0.02, 0.15),
+		databaseDistance:  time.Duration(pick(w, 1, 1, 5, 20)) * time.Millisecond,
+		float:             pick[protocol.Amount](w, 100, 10_000) * protocol.Unit,
+		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour),
+		isLean:            w.chance(0.3), hasSponsorKey: w.chance(0.5), hasHook: w.chance(0.7),
+	}
+	w.replicas = make([]*process, pick(w, 1, 2, 2, 3))
+}
+
+// story is what goes wrong while the traffic lasts.
+type story struct {
+	name string
+	// faults is the most kinds of fault that overlap, and losses the most times that the database loses data.
+	faults, losses int
+	hasDeepReorg   bool
+}
+
+// The stories take turns: a seed plays the one that is its remainder by Stories.
+const (
+	Storm = iota
+	OneLoss
+	LossesInAStorm
+	DeepReorg
+	DeepReorgAndLoss
+	Stories
+)
+
+var stories = [Stories]story{
+	Storm:            {name: "storm", faults: 6},
+	OneLoss:          {name: "one loss", faults: 1, losses: 1},
+	LossesInAStorm:   {name: "losses in a storm", faults: 4, losses: 3},
+	DeepReorg:        {name: "too deep a reorg", faults: 2, hasDeepReorg: true},
+	DeepReorgAndLoss: {name: "too deep a reorg, and a loss", faults: 1, losses: 1, hasDeepReorg: true},
+}
+
+func (w *world) play() {
+	s := w.story
+	w.reached("story: " + s.name)
+	w.logf("%s, with %d replicas and %+v", s.name, len(w.replicas), w.settings)
+	w.server, w.byName, w.opening = w.newServer(), map[string]*key{}, w.treasuryHolds()
+	w.startReplicas()
+	go w.watchPayments()
+	go w.attend()
+	if !await(time.Minute, func() bool { return w.answers > 0 }) {
+		w.fail(stalled, "the gateway has not started")
+	}
+
+	w.until = time.Now().Add(w.seconds(20, 60))
+	causes := slices.Concat(faults, ledgerFaults)
+	if s.losses > 0 {
+		w.plot(w.loseData)
+	}
+	if s.hasDeepReorg {
+		causes = faults
+		w.plot(w.reorgTooDeeply)
+	}
+	w.lateStarts = pick(w, 0, 0, 0.3)
+	for range w.between(s.faults/2, s.faults) {
+		go w.keepCausing(pick(w, causes...))
+	}
+	w.makeTraffic()
+
+	w.lateStarts = 0
+	if !await(w.patience(), func() bool { return w.troubles == 0 }) {
+		w.fail(stalled, "the recovery has not finished")
+	}
+	w.logf("the faults have ended")
+	w.settle()
+}
+
+// plot runs a part of the story, which the traffic and the other faults outlast.
+func (w *world) plot(part func()) {
+	w.plots++
+	go func() {
+		part()
+		w.plots, w.until = w.plots-1, time.Now().Add(w.seconds(0, 20))
+	}()
+}
+
+func (w *world) isStormy() bool { return w.plots > 0 || time.Now().Before(w.until) }
