@@ -97,6 +97,7 @@ func TestACancellationShowsOnlyOnceItsLinkIsAsDeepAsItsAmountWaits(t *testing.T)
 	inWorld(t, func(w world) {
 		w.pause()
 		p := w.StartPayer(w.T, w.TempDir(), 0)
+		time.Sleep(5 * time.Second) // The replica's start asks for a link too, which must not be the last one below.
 		ends := func() client.ChainEnds {
 			return must.Get(p.Client.ChainEnds(w.Context(), store.Witness, gatewaytest.Treasury.Address()))
 		}
