@@ -4,7 +4,6 @@ package database
 import (
 	"database/sql"
 	"errors"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +18,8 @@ type Options struct {
 	// IsDurable makes SQLite sync each commit to disk. Without it, a power cut can lose the last commits, but never part of one.
 	// PostgreSQL's own settings decide that for it.
 	IsDurable bool
+	// ChecksPages makes SQLite keep and check a checksum in each page. The file must come from AddChecksums.
+	ChecksPages bool
 	// Readers and Writers are the sizes of the two pools. Each has at least one connection, and SQLite has one writer.
 	Readers, Writers int
 	// Patience is how long Watch waits for one of PostgreSQL's answers. Zero means for ever.
@@ -66,7 +67,11 @@ func Open(location string, options Options) (*DB, error) {
 		synchronous = "&_pragma=synchronous(full)&_pragma=fullfsync(on)"
 	}
 	// A large commit fills the writer's cache, which then takes about twice the 24 MB that it is given here.
-	reader := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
+	reader := fileURL(path) + "?_pragma=busy_timeout(10000)"
+	if options.ChecksPages {
+		registerChecked()
+		reader += "&vfs=" + checkedVFS
+	}
 	writer := reader + "&_txlock=immediate&_pragma=journal_mode(wal)" + synchronous +
 		"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
 	db := &DB{Path: path, LogPath: path + "-wal"}
