@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	_ "embed"
+	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"text/template"
@@ -26,6 +29,8 @@ func initCommand() *cobra.Command {
 	var facts struct {
 		Chains [2]chainFacts
 		Feeds  []string
+		// HasOneDisk gives a gateway SQLite.
+		HasOneDisk bool
 	}
 	command := &cobra.Command{
 		Use:   "init " + strings.Join(initRoles, "|"),
@@ -37,6 +42,9 @@ func initCommand() *cobra.Command {
 		ValidArgs: initRoles,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(command *cobra.Command, args []string) error {
+			if facts.HasOneDisk && args[0] != "gateway" {
+				return usageError(errors.New("--one-disk is for a gateway"))
+			}
 			for _, side := range protocol.Sides {
 				chain, err := findChain(command.Context(), "--"+side.String(), strings.TrimSpace(chosen[side]))
 				if err != nil {
@@ -53,6 +61,9 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Read it, and fill in whatever is in CAPITALS.\n", file)
+			if args[0] == "gateway" && !facts.HasOneDisk {
+				return writeCluster(command.OutOrStdout(), file)
+			}
 			return nil
 		},
 	}
@@ -60,8 +71,20 @@ func initCommand() *cobra.Command {
 	command.Flags().StringVar(&chosen[protocol.Ashgrove], "ashgrove", "", "the `chain` where dollars are locked")
 	command.Flags().StringVar(&chosen[protocol.Brindle], "brindle", "", "the `chain` where they are minted")
 	command.Flags().StringSliceVar(&facts.Feeds, "feeds", nil, "the `URLs` of the signers' feeds, with commas, for a role that reads them")
+	command.Flags().BoolVar(&facts.HasOneDisk, "one-disk", false, "keep a gateway's payments in SQLite, where a restore loses the last ones, and not in replicated PostgreSQL")
 	command.AddCommand(composeCommand())
 	return command
+}
+
+// writeCluster writes the settings of a gateway's database beside the gateway's own file.
+func writeCluster(out io.Writer, gatewayFile string) error {
+	file := strings.TrimSuffix(gatewayFile, filepath.Ext(gatewayFile)) + ".patroni.yml"
+	if err := writeTemplate(file, "patroni", nil); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Wrote %s, for the three servers of its database: see docs/runbooks/gateway-database.md.\n"+
+		"A managed PostgreSQL that replicates synchronously needs no such file. To try a gateway without a server, use --one-disk.\n", file)
+	return nil
 }
 
 // writeTemplate makes a new file. It is private, because a node's URL may hold an API key.

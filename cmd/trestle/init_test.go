@@ -109,3 +109,18 @@ func TestAComposeFileFollowsTheServicesFile(t *testing.T) {
 	must.NoError(t, runInit("compose", "monitor"))
 	expectInFile(t, "monitor.compose.yaml", `restart: "no"`, `target: "/opt/hsm.so"`)
 }
+
+func TestAGatewayGetsReplicatedPostgresUnlessItAsksForOneDisk(t *testing.T) {
+	folder := t.TempDir()
+	initGateway := func(name string, more ...string) string {
+		path := filepath.Join(folder, name+".toml")
+		must.NoError(t, runInit(append(more, "gateway", "--ashgrove", "ethereum", "--brindle", "op", "--config", path)...))
+		return path
+	}
+	expectInFile(t, initGateway("usual"), "\ndatabase = \"postgres://")
+	expectInFile(t, filepath.Join(folder, "usual.patroni.yml"), "synchronous_mode: true", "synchronous_mode_strict: true", "data-checksums")
+	expectInFile(t, initGateway("small", "--one-disk"), "\ndata_dir = ")
+	if files := must.Get(os.ReadDir(folder)); len(files) != 3 {
+		t.Errorf("it wrote %v", files)
+	}
+}
