@@ -13,13 +13,14 @@ const (
 	Unauthorized        Code = "unauthorized"         // 401
 	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope
 	LimitExceeded       Code = "limit_exceeded"       // 403
-	NotFound            Code = "not_found"            // 404
+	NotFound            Code = "not_found"            // 404: the path has no operation, or no payment's ID
 	IdempotencyConflict Code = "idempotency_conflict" // 409: the key was used with another body
 	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has the order or the ledger_reference
 	NotCancellable      Code = "not_cancellable"      // 409
 	NotBooked           Code = "not_booked"           // 409: the statement's period has no final block yet
 	PeriodPruned        Code = "period_pruned"        // 410: the statement's period begins before what is kept
 	PaymentPruned       Code = "payment_pruned"       // 410: the payment has ended, and is past the retention
+	PaymentUnknown      Code = "payment_unknown"      // 410: the gateway has lost the payment, or never issued the ID
 	EventsPruned        Code = "events_pruned"        // 410: some events after the given one are past the retention
 	TooLarge            Code = "too_large"            // 413
 	QueueFull           Code = "queue_full"           // 429
@@ -36,7 +37,7 @@ var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
 // Error is a gateway's refusal.
 type Error struct {
 	Status  int    `json:"status"` // the HTTP status
-	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,not_booked,period_pruned,payment_pruned,events_pruned,too_large,queue_full,unavailable,needs_recovery"`
+	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,needs_recovery"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
 	Repeat  bool   `json:"repeat,omitempty" doc:"The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key."`

@@ -28,8 +28,6 @@ func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 		p.sentAt = now
 	}
 	switch {
-	case backlog.Doubt != nil:
-		return backlog.Doubt
 	case backlog.LacksOldKeys:
 		return store.ErrOldKeysUnread
 	case stalled >= 0 && now.Sub(p.sentAt) > stuckAfter:

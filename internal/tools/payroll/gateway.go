@@ -162,7 +162,7 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 		mu.Lock()
 		defer mu.Unlock()
 		refusal, _ := errors.AsType[*payments.Error](err)
-		isForgotten := errors.Is(err, payments.NotFound) || errors.Is(err, payments.PaymentPruned) // A proxy's 404 is neither.
+		isForgotten := errors.Is(err, payments.NotFound) || errors.Is(err, payments.PaymentUnknown) || errors.Is(err, payments.PaymentPruned) // A proxy's 404 is none of them.
 		switch {
 		case err != nil && !isForgotten:
 			row.Detail = fmt.Sprintf("the gateway does not say what has become of %s: %v", row.request, err)

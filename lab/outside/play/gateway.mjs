@@ -79,7 +79,7 @@ export class Gateway {
     const reply = this.#note(order, await this.insist('cancel', `payments/${this.ids.get(order.amount)}/cancel`, { body: '', amount: order.amount }))
     if (reply.status === 200) order.isCancelled = true
     // Only a database that has lost the payment does not know it.
-    if (reply.status === 404 && this.record.losses.length) await this.create(order).then(() => this.cancel(order))
+    if (reply.code === 'payment_unknown' && this.record.losses.length) await this.create(order).then(() => this.cancel(order))
   }
 
   async lookUp(order) {
@@ -139,7 +139,7 @@ export class Gateway {
 
   #note({ amount }, reply) {
     const { what, asked, at, status, code, json } = reply
-    if (status === 404 && this.record.losses.length) this.#forgotten.add(amount)
+    if ((status === 404 || code === 'payment_unknown') && this.record.losses.length) this.#forgotten.add(amount)
     else if (status === 200) this.#forgotten.delete(amount)
     if (status !== 200) this.record.refusals.push({ amount, what, asked, at, status, code })
     else {

@@ -1,11 +1,11 @@
 package gatewaysim
 
 import (
-	"database/sql"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/must"
 )
 
@@ -15,7 +15,7 @@ type server struct {
 	w    *world
 	path string
 	// own stays open, so that a replica's end leaves the file and its log as a crash would.
-	own   *sql.DB
+	own   *database.DB
 	lock  chan struct{}
 	conns []*conn
 	// users counts the processes that may have its files open.
@@ -32,10 +32,9 @@ func (w *world) newServer() *server {
 
 func (s *server) exec(statement string, args ...any) {
 	if s.own == nil {
-		s.own = must.Get(sql.Open("sqlite", s.path))
-		s.own.SetMaxOpenConns(1)
+		s.own = must.Get(database.Open(s.path, database.Options{ChecksPages: true}))
 	}
-	must.Get(s.own.Exec(statement, args...))
+	must.Get(s.own.Reader.Exec(statement, args...))
 }
 
 // cut ends the connections of a process, or of all if that is nil. What they have not committed is lost.
@@ -58,7 +57,7 @@ func (s *server) backUp() string {
 func (s *server) overwrite(backup string) {
 	log, err := os.ReadFile(s.path + "-wal")
 	if s.own != nil {
-		must.Do(s.own.Close())
+		s.own.Close()
 		s.own = nil
 	}
 	must.Do(os.WriteFile(s.path, must.Get(os.ReadFile(backup)), 0o600))
@@ -72,7 +71,7 @@ func (s *server) goBack(backup string) {
 	s.cut(nil)
 	s.exec("ATTACH ? AS backup", backup)
 	var script string
-	must.Do(s.own.QueryRow(`SELECT group_concat(printf('DELETE FROM main.%s; INSERT INTO main.%s SELECT * FROM backup.%s;', name, name, name), '')
+	must.Do(s.own.Reader.QueryRow(`SELECT group_concat(printf('DELETE FROM main.%s; INSERT INTO main.%s SELECT * FROM backup.%s;', name, name, name), '')
 		FROM backup.sqlite_schema WHERE type = 'table'`).Scan(&script))
 	s.exec("BEGIN;" + script + "COMMIT; DETACH backup")
 }

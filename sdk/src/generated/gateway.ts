@@ -312,7 +312,7 @@ export interface components {
         };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "payment_pruned" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
             field?: string;
             message: string;
             /** @description The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key. */

@@ -232,7 +232,7 @@ func (q *queue) ask(term context.Context, read, unasked []store.Payment, ended s
 func (q *queue) afterFailedSeal(err error) error {
 	if errors.Is(err, store.ErrChanged) {
 		return nil
-	} else if !store.IsInDoubt(err) {
+	} else if !errors.Is(err, store.ErrStale) {
 		q.end(fmt.Errorf("seal %s: %w", q.route, err)) // The commit may have happened, and only a new term reads the batches again.
 	}
 	return err

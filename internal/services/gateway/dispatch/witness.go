@@ -41,7 +41,7 @@ func (l *leader) keepWitnessed(term context.Context, witness Witness) {
 			l.take(term, false, sealed...)
 		case errors.Is(err, store.ErrChanged): // Another batch has taken its place.
 			return nil
-		case !store.IsInDoubt(err):
+		case !errors.Is(err, store.ErrStale):
 			l.end(fmt.Errorf("seal an empty batch: %w", err)) // The commit may have happened.
 		}
 		return err

@@ -3,7 +3,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -26,13 +25,10 @@ func (s *Server) Refresh(ctx context.Context) error {
 // Backlog returns what Refresh last read.
 func (s *Server) Backlog() *store.Backlog { return s.backlog.Load() }
 
-// Stale returns store.ErrStale, with its cause, while the database needs recovery, and store.ErrPromoted while it may.
+// Stale returns store.ErrStale, with its cause, while the database needs recovery.
 func (s *Server) Stale() error {
-	switch backlog := s.Backlog(); {
-	case backlog.Stale != "":
-		return fmt.Errorf("%w (%s)", store.ErrStale, backlog.Stale)
-	case errors.Is(backlog.Doubt, store.ErrPromoted):
-		return backlog.Doubt
+	if why := s.Backlog().Stale; why != "" {
+		return fmt.Errorf("%w (%s)", store.ErrStale, why)
 	}
 	return nil
 }

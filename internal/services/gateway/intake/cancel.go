@@ -21,7 +21,7 @@ func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, 
 	if payment.Status == payments.Cancelled || payment.Status == payments.Failed || payment.Reason.Code == store.Cancelling && err == nil {
 		err = cmp.Or(s.awaitWitness(ctx, own, id), err)
 	}
-	return payment, err
+	return payment, store.OfIssued(err)
 }
 
 func (s *Server) storeCancellation(ctx context.Context, id *store.ID) (none payments.Payment, _ error) {
@@ -43,7 +43,7 @@ func (s *Server) awaitWitness(ctx context.Context, own turns, id store.ID) error
 	const lookEvery = 100 * time.Millisecond
 	look := inTurn(own, func(ctx context.Context, id *store.ID) (bool, error) { return s.Store.AwaitsWitness(ctx, *id) })
 	for {
-		if isHeld, err := look(ctx, &id); !isHeld && ctx.Err() == nil {
+		if isHeld, err := look(ctx, &id); (!isHeld || err != nil) && ctx.Err() == nil {
 			return err
 		}
 		if !service.Sleep(ctx, lookEvery) {

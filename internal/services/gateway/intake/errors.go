@@ -30,6 +30,7 @@ var statuses = map[payments.Code]int{
 	payments.NotBooked:           http.StatusConflict,
 	payments.EventsPruned:        http.StatusGone,
 	payments.PaymentPruned:       http.StatusGone,
+	payments.PaymentUnknown:      http.StatusGone,
 	payments.PeriodPruned:        http.StatusGone,
 	payments.TooLarge:            http.StatusRequestEntityTooLarge,
 	payments.QueueFull:           http.StatusTooManyRequests,
@@ -79,7 +80,7 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable,
-		store.ErrPromoted: payments.Unavailable, store.ErrNewcomer: payments.Unavailable,
+		store.ErrUnknown: payments.PaymentUnknown,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -37,7 +37,8 @@ func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, err
 	if err != nil {
 		return payments.Payment{}, err
 	}
-	return s.Store.Get(ctx, id)
+	payment, err := s.Store.Get(ctx, id)
+	return payment, store.OfIssued(err)
 }
 
 func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, error) {

@@ -1,8 +1,8 @@
 package intake
 
 import (
-	"errors"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -76,7 +76,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 	} {
 		f.wantRefusal(query, f.send("all", "GET /v1/payments?"+query, "", ""), payments.InvalidRequest, field)
 	}
-	for _, line := range []string{"GET /v1/payments/nonsense", "GET /v1/payments/" + store.IDOf("key").String(), "DELETE /v1/payments", "GET /metrics"} {
+	for _, line := range []string{"GET /v1/payments/nonsense", "DELETE /v1/payments", "GET /metrics"} {
 		f.wantRefusal(line, f.send("all", line, "", ""), payments.NotFound, "")
 	}
 	f.wantStored(0)

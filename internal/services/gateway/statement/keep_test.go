@@ -2,7 +2,6 @@ package statement_test
 
 import (
 	"context"
-	"database/sql"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/statement"
@@ -65,13 +65,13 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 		}
 		c.Kill()
 		c.Halt(protocol.Brindle, true) // Its lanes differ by only three blocks.
-		old := must.Get(sql.Open("sqlite", filepath.Join(c.folder, "gateway.db")))
-		must.Get(old.ExecContext(c.t.Context(), `DROP TABLE gateway_entries; DROP TABLE gateway_costs; DROP TABLE gateway_holdings; DROP TABLE gateway_aside;
+		old := must.Get(database.Open(filepath.Join(c.folder, "gateway.db"), database.Options{ChecksPages: true}))
+		must.Get(old.Writer.ExecContext(c.t.Context(), `DROP TABLE gateway_entries; DROP TABLE gateway_costs; DROP TABLE gateway_holdings; DROP TABLE gateway_aside;
 			DROP TABLE gateway_aside_subjects; DROP TABLE gateway_old_keys; DROP TABLE gateway_notes; DROP TABLE gateway_debts; DROP TABLE gateway_refusals; DROP TABLE gateway_lost_orphans;
-			DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
+			DROP TABLE gateway_days; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1), '$.Books', '$.Leases') AS BLOB)`))
-		must.NoError(c.t, old.Close())
+		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
 		time.Sleep(5 * time.Second)
 		c.Halt(protocol.Brindle, false)

@@ -78,7 +78,7 @@ func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Accepta
 }
 
 func (t *session) accept(candidates []*candidate, earlier *precedents) error {
-	if err := t.checkMayConfirm(); err != nil {
+	if err := cmp.Or(t.state.checkFresh(), t.turnDay()); err != nil {
 		return err
 	}
 	if err := t.sortEarlier(earlier, candidates); err != nil {
@@ -105,9 +105,13 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		return err
 	}
 	var rows []row
+	var stored []Payment
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
 			continue
+		}
+		if err := earlier.spares.checkUnused(c.ID, c.twin); err != nil {
+			return err
 		}
 		if isLost := t.recognise(c, made) || notes.recall(c); !isLost {
 			c.Refusal = cmp.Or(earlier.refusals.check(c), t.checkOldKeys(c.Payment, old, c.Refusal))
@@ -120,7 +124,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {
-			rows = append(rows, t.enqueue(c))
+			rows, stored = append(rows, t.enqueue(c)), append(stored, c.Payment)
 			if err := t.restoreFate(c); err != nil {
 				return err
 			}
@@ -132,6 +136,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		}
 	}
 	t.insert("gateway_payments", rows, "")
+	t.keepSpares(stored)
 	return nil
 }
 
@@ -176,6 +181,7 @@ func (t *session) checkClaim(c *candidate, all claimants) error {
 type precedents struct {
 	withKeys, withClaims []Payment
 	stubs                stubs
+	spares               spares
 	refusals             refusals
 	// sortEarlier sets these.
 	byID      map[ID]Payment
@@ -189,9 +195,10 @@ func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
 	for _, c := range candidates {
 		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Route)...)
 	}
-	*earlier = precedents{stubs: stubs{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
+	*earlier = precedents{stubs: stubs{}, spares: spares{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
 	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
+	t.queueSpares(earlier.spares, ids)
 	t.queueRefusals(earlier.refusals, ids)
 	t.queuePayments(&earlier.withClaims, "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
 	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
@@ -222,7 +229,7 @@ func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) erro
 }
 
 func (t *session) enqueue(c *candidate) row {
-	created := max(t.now, t.state.Newest.Created+1) // Times thus rise with Seqs.
+	created := t.dateNext()
 	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
 	t.state.Newest = mark{c.Seq, created}
 	if !c.IsRefill {
@@ -249,9 +256,6 @@ func (p Payment) canonical() []byte {
 
 // spend counts a submission against its caller's limits, unless it would pass one.
 func (t *session) spend(s Submission) error {
-	if today := t.today(); today > t.state.Day {
-		t.state.Day, t.state.Spent = today, nil
-	}
 	spent := t.state.Spent[s.Caller]
 	if s.Request.Order == nil {
 		if spent.Amount += s.amount(); s.Daily.Amount != 0 && spent.Amount > s.Daily.Amount {

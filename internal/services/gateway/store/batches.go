@@ -22,11 +22,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
 	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
-		doubt := t.checkMayConfirm()
-		if len(seqs) == 0 { // A link is what admits a newcomer.
-			doubt = t.state.checkFresh()
-		}
-		if err := cmp.Or(doubt, term.checkHistory(t), t.undefer(sealed)); err != nil {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), t.undefer(sealed)); err != nil {
 			return err
 		}
 		for i := range sealed {

@@ -3,12 +3,12 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 )
 
-var errCorrupt = errors.New("a row of the gateway's database is corrupt; restore a backup, and run `trestle gateway recover`")
+var errCorrupt = fmt.Errorf("%w: %s", ErrStale, isDamaged)
 
 // coder writes values to bytes, or reads them back, so that one function gives a format in both directions.
 type coder struct {
@@ -24,7 +24,7 @@ func encode[T any](format func(*coder, *T), value *T) []byte {
 
 // encodeRow is encode with a checksum.
 //
-// SECURITY: neither database checks its pages by default, and one flipped bit would pay another address.
+// SECURITY: PostgreSQL may not check its pages, and one flipped bit would pay another address.
 func encodeRow[T any](format func(*coder, *T), value *T) []byte {
 	data := encode(format, value)
 	sum := checksumOf(data)

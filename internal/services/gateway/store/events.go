@@ -13,11 +13,12 @@ func (t *session) announce(batch int64, changes []change) { t.appendEvents(batch
 
 // appendEvents appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
 // Numbers keep up with the clock's microseconds, so those of a restored database are still higher than any that a reader has seen.
+// They would not be if a clock that was ahead had once raised them.
 func (t *session) appendEvents(batch int64, changes []change) {
 	if len(changes) == 0 {
 		return
 	}
-	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
+	t.state.LastEvent = max(t.state.LastEvent, t.earliest()) + int64(len(changes))
 	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encodeRow(changesFormat, &changes))
 }
 

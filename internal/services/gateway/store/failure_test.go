@@ -127,7 +127,11 @@ func TestNoTransactionLeavesAnythingOnItsConnection(t *testing.T) {
 	f.is(f.db.Writer.QueryRow(`SELECT (SELECT COUNT(*) FROM pg_prepared_statements) + (SELECT COUNT(*) FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%')
 		+ (SELECT COUNT(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())`).Scan(&left), nil)
 	f.equal(left, 0)
-	f.equal(ok(f.inspect()).Risks, []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
+	f.equal(ok(f.inspect()).Risks, []string{
+		"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments",
+		"PostgreSQL waits for no synchronous standby, so a failover or a restore can lose acknowledged payments",
+		"PostgreSQL has data_checksums = off, so it may not notice a damaged page",
+	})
 }
 
 // The log's own writer is held back, so a commit that nobody waited for is lost with the server's memory.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/binary"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
@@ -25,6 +27,8 @@ const (
 )
 
 var errReplacedWhileOpen = fmt.Errorf("%w: its file was replaced while a gateway had it open; stop the gateway, and restore it again first", ErrStale)
+
+var errOlderHasFile = errors.New("a gateway of an older release has its file open; stop that one first")
 
 // file tells an SQLite file from a copy that has been put in its place. SQLite itself cannot: it applies whatever log lies beside
 // a file, and so mixes a crashed database's newest pages with a backup's.
@@ -69,20 +73,43 @@ func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error)
 	isAlone, err := f.inUse.TryLock()
 	if err == nil && isAlone {
 		if doubt, err = f.inspect(true); err == nil {
-			err = f.inUse.Unlock()
+			err = cmp.Or(f.needChecksums(ctx, doubt, true), f.inUse.Unlock())
 		}
 	}
 	if err == nil {
 		_, err = f.inUse.TryRLockContext(ctx, 10*time.Millisecond)
 	}
 	if err == nil && !isAlone {
-		doubt, err = f.inspect(false)
+		if doubt, err = f.inspect(false); err == nil {
+			err = f.needChecksums(ctx, doubt, false)
+		}
 	}
 	if err != nil {
 		f.close()
 		return nil, "", err
 	}
 	return f, doubt, nil
+}
+
+// needChecksums adds them to a new file, to one of schema 12 or before, and to a backup that another program wrote.
+func (f *file) needChecksums(ctx context.Context, doubt string, isAlone bool) error {
+	switch sums, err := database.ChecksumsOf(f.handle); {
+	case err != nil, sums == database.RightChecksums:
+		return err
+	case sums == database.WrongChecksums && (doubt == "" || !isAlone): // It is damaged or being written, and SQLite finds out which.
+		return nil
+	case !isAlone:
+		return errOlderHasFile
+	}
+	if err := database.AddChecksums(ctx, f.path); err != nil {
+		return fmt.Errorf("copy its file, to give each page a checksum: %w", err)
+	}
+	replaced, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	replaced, f.handle = f.handle, replaced
+	return replaced.Close()
 }
 
 func (f *file) close() { _, _ = f.handle.Close(), f.inUse.Close() } // Neither has been written to.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -50,7 +51,7 @@ func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func
 		onGathered()
 		return t.accept(candidatesOf(group), &earlier)
 	})
-	if !IsInDoubt(err) {
+	if !errors.Is(err, ErrStale) {
 		_ = s.noteFault(err)
 	}
 	if !hadLock { // Those who waited through the failure share it, instead of waiting for one each.

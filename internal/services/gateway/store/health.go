@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/protocol"
 )
 
@@ -32,19 +33,20 @@ func (s *Store) noteFault(err error) error {
 }
 
 // Check returns why the database has just failed to store payments or to give them back, or still takes no write.
-func (s *Store) Check(ctx context.Context) error {
-	last := s.fault.Load()
-	if last == nil {
-		return nil
-	}
-	err := last.err
-	if time.Since(last.at) > faultLasts {
+// A replica calls it several times a second, which also renews its receipt.
+func (s *Store) Check(ctx context.Context) (err error) {
+	switch last := s.fault.Load(); {
+	case last != nil && time.Since(last.at) <= faultLasts:
+		err = last.err
+	case last != nil || s.needsReceipt():
 		if err = s.write(ctx, func(*session) error { return nil }); err == nil {
 			s.fault.CompareAndSwap(last, nil)
-			return nil
 		}
 	}
-	return fmt.Errorf("the database fails: %w", err)
+	if err != nil {
+		return fmt.Errorf("the database fails: %w", err)
+	}
+	return nil
 }
 
 // peek is read for a database that may have no state, or an older one.
@@ -68,26 +70,33 @@ type Inspection struct {
 	IsOlder bool
 	// Stale is why it needs a recovery, or "".
 	Stale string
-	// Risks names each setting by which it can lose an acknowledged payment.
+	// Risks names each setting by which it can lose or garble an acknowledged payment.
 	Risks []string
 }
 
 // Inspect says what Open would find in a database that exists. It writes nothing, so an older release can go on using the database.
-func Inspect(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (found Inspection, _ error) {
-	s, err := connect(location, deployment, treasury)
+func Inspect(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (found Inspection, err error) {
+	var f *file
+	var sums database.Checksums
+	if !database.IsPostgres(location) {
+		if f, err = fileAt(location); err != nil {
+			return found, err
+		}
+		defer f.close()
+		// SECURITY: even a reader would apply another file's log.
+		if found.Stale, _, err = f.doubt(); err != nil || found.Stale != "" {
+			return found, err
+		}
+		if sums, err = database.ChecksumsOf(f.handle); err != nil {
+			return found, err
+		}
+	}
+	s, err := connect(location, deployment, treasury, sums != database.NoChecksums)
 	if err != nil {
 		return found, err
 	}
-	defer s.closeFiles()
-	if !s.db.IsPostgres {
-		if s.file, err = fileAt(s.db.Path); err != nil {
-			return found, err
-		}
-		// SECURITY: even a reader would apply another file's log.
-		if found.Stale, _, err = s.file.doubt(); err != nil || found.Stale != "" {
-			return found, err
-		}
-	}
+	defer s.db.Close()
+	s.file = f
 	err = s.peek(ctx, func(t *session) error { return t.inspect(&found) })
 	return found, err
 }
@@ -101,8 +110,10 @@ func (t *session) inspect(found *Inspection) (err error) {
 			SELECT 'PostgreSQL has ' || name || ' = off, so a power cut can lose acknowledged payments' FROM pg_settings
 			WHERE name IN ('fsync', 'full_page_writes') AND setting = 'off'
 			UNION ALL
-			SELECT 'PostgreSQL has a standby but no synchronous_standby_names, so a failover can lose acknowledged payments'
-			WHERE current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`); err != nil {
+			SELECT 'PostgreSQL waits for no synchronous standby, so a failover or a restore can lose acknowledged payments'
+			WHERE current_setting('synchronous_standby_names') = ''
+			UNION ALL
+			SELECT 'PostgreSQL has data_checksums = off, so it may not notice a damaged page' WHERE current_setting('data_checksums') = 'off'`); err != nil {
 			return err
 		}
 	}

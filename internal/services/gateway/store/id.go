@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"strings"
 
@@ -43,6 +44,16 @@ func ParseID(text string) (id ID, err error) {
 		return ID{}, ErrNotFound
 	}
 	return id, nil
+}
+
+// OfIssued turns the ErrNotFound of an ID that a caller brings into ErrUnknown.
+//
+// SECURITY: a restore can lose a payment without a trace, so no database can tell that an ID was never issued.
+func OfIssued(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return ErrUnknown
+	}
+	return err
 }
 
 // Tag is the first part of the ID that goes on the ledger.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,15 +117,16 @@ func (t *session) keepKeys(seqs []int64) error {
 
 // whyMissing returns the error for an ID that no stored payment has.
 func (t *session) whyMissing(id ID) error {
-	found := stubs{}
+	found, spare := stubs{}, spares{}
 	t.queueStubs(found, []int64{short(id[:])})
+	t.queueSpares(spare, []int64{short(id[:])})
 	if err := t.flush(); err != nil {
 		return err
 	}
 	if kept, isKept := found.of(id); isKept {
 		return fmt.Errorf("%w, and its status was %s", ErrForgotten, statuses[kept.end])
 	}
-	return ErrNotFound
+	return cmp.Or(spare.checkUnused(id), ErrNotFound)
 }
 
 // answerFrom answers a request whose key, in one of its spellings, has been pruned.

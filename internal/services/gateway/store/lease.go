@@ -55,6 +55,7 @@ func (h *holder) writeAfter(ctx context.Context, queueReads func(*session), do f
 		}
 		held.Writes, held.Renewed, held.Expires = held.Writes+1, t.now, t.now+h.life.Microseconds()
 		t.state.Leases[h.job] = held
+		t.state.Latest = max(t.state.Latest, time.Now().UnixMicro()) // Verdicts and entries go by the holder's clock.
 		return do(t)
 	})
 	if err == nil {

@@ -167,7 +167,21 @@ func (t *session) searchReference(f Filter, within span) (seqs []int64, next int
 }
 
 // searchPages is searchReference for a filter with no reference.
-func (t *session) searchPages(f Filter, within span) (seqs []int64, next int64, _ error) {
+func (t *session) searchPages(f Filter, within span) (seqs []int64, next int64, err error) {
+	stretches := []stretch{{span: within}}
+	if !f.From.IsZero() || !f.Before.IsZero() {
+		stretches = t.state.stretches(within)
+	}
+	slices.SortFunc(stretches, func(a, b stretch) int { return f.compare(a.first, b.first) })
+	for i := 0; i < len(stretches) && next == 0 && err == nil; i++ {
+		var found []int64
+		found, next, err = t.searchStretch(f, stretches[i])
+		seqs = append(seqs, found...)
+	}
+	return seqs, next, err
+}
+
+func (t *session) searchStretch(f Filter, within stretch) (seqs []int64, next int64, _ error) {
 	first, last, err := t.pageRange(f, within)
 	if err != nil {
 		return nil, 0, err
@@ -203,8 +217,8 @@ func (t *session) searchPages(f Filter, within span) (seqs []int64, next int64, 
 	return seqs, next, err
 }
 
-// pageRange returns the first and last of the pages that exist, and can hold payments of a span and of the filter's period.
-func (t *session) pageRange(f Filter, within span) (first, last int64, err error) {
+// pageRange returns the first and last of the pages that exist, and can hold payments of a stretch and of the filter's period.
+func (t *session) pageRange(f Filter, within stretch) (first, last int64, err error) {
 	first, last = within.first/pageSize, within.last/pageSize
 	const lastBegunBefore = "SELECT number FROM gateway_pages WHERE created < $1 ORDER BY created DESC LIMIT 1"
 	narrow := func(query string, argument, otherwise int64) int64 {
@@ -213,10 +227,10 @@ func (t *session) pageRange(f Filter, within span) (first, last int64, err error
 		return append(found, otherwise)[0]
 	}
 	if !f.From.IsZero() {
-		first = max(first, narrow(lastBegunBefore, f.From.UnixMicro()+1, 0))
+		first = max(first, narrow(lastBegunBefore, f.From.UnixMicro()+within.offset+1, 0))
 	}
 	if !f.Before.IsZero() {
-		last = min(last, narrow(lastBegunBefore, f.Before.UnixMicro()+1, -1))
+		last = min(last, narrow(lastBegunBefore, f.Before.UnixMicro()+within.offset+1, -1))
 	}
 	first = narrow("SELECT number FROM gateway_pages WHERE number >= $1 ORDER BY number LIMIT 1", first, last+1)
 	last = narrow("SELECT number FROM gateway_pages WHERE number <= $1 ORDER BY number DESC LIMIT 1", last, -1)

@@ -61,7 +61,7 @@ func kind(s stage, route Route) int64 { return 1 << (int(s)*len(Routes) + int(ro
 // and the index of lists.
 type page struct {
 	number    int64
-	created   int64 // when its first payment was
+	created   int64 // when its first payment was, plus the Offset of that one's era
 	ended     int64 // when a payment in it last ended, or 0 if it has none that has
 	slots     [pageSize]slot
 	isChanged bool
@@ -86,13 +86,17 @@ func (t *session) selectPages(where string, args ...any) (found []*page, err err
 }
 
 func (t *session) queuePages(found *[]*page, where string, args ...any) {
+	isRead := map[int64]bool{}
 	t.queue(func(rows scanner) error {
 		p := new(page)
 		var slots []byte
 		if err := rows.Scan(&p.number, &p.created, &p.ended, &slots); err != nil {
 			return err
 		}
-		if t.pages[p.number] == nil {
+		if isRead[p.number] { // SECURITY: damage can bring back a row's old version, in which paid payments are queued.
+			return errCorrupt
+		}
+		if isRead[p.number] = true; t.pages[p.number] == nil {
 			t.pages[p.number] = p
 		}
 		*found = append(*found, t.pages[p.number])
@@ -135,7 +139,7 @@ func (t *session) move(seq int64, to stage, batch int64) {
 func (t *session) setSlot(seq int64, s slot) {
 	p := t.pages[seq/pageSize]
 	if p == nil {
-		p = &page{number: seq / pageSize, created: t.state.Newest.Created}
+		p = &page{number: seq / pageSize, created: t.state.Newest.Created + t.state.offset()}
 		t.pages[p.number] = p
 	}
 	old := p.slots[seq%pageSize]

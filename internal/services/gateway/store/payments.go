@@ -32,7 +32,7 @@ const notSent = "The gateway will not send the order. Anyone who has it still ca
 // Cancel ends a queued payment of the treasury, or withholds a queued order, and may be repeated. Any other payment is returned
 // with ErrNotCancellable.
 func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
-	return s.cancel(ctx, id, (*session).checkMayConfirm)
+	return s.cancel(ctx, id, func(t *session) error { return t.state.checkFresh() })
 }
 
 func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (described payments.Payment, err error) {

@@ -18,19 +18,18 @@ const (
 // It keeps their keys, and what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
-	err := s.writeWhile(ctx, func(t *session) (bool, error) { return t.prune(t.longerAgoThan(retention)) })
-	if err != nil || s.db.IsPostgres {
+	err := s.writeWhile(ctx, func(t *session) (bool, error) {
+		if hasMore, err := t.redate(); hasMore || err != nil {
+			return hasMore, err
+		}
+		return t.prune(t.longerAgoThan(retention))
+	})
+	if err != nil {
 		return err
+	} else if s.db.IsPostgres {
+		return s.copySpares(ctx)
 	}
 	return s.file.checkpoint(ctx, s.db.Writer)
-}
-
-// SetLedgerTime gives the time of a recent block. Pruning then goes by that too, so a clock that jumps deletes nothing early.
-func (s *Store) SetLedgerTime(at time.Time) { s.ledgerTime.Store(at.UnixMicro()) }
-
-// longerAgoThan returns the time that is a retention ago by both the database's clock and the ledger's.
-func (t *session) longerAgoThan(retention time.Duration) int64 {
-	return min(t.now, cmp.Or(t.store.ledgerTime.Load(), t.now)) - retention.Microseconds()
 }
 
 // writeWhile commits a step again and again, for as long as it reports that there may be more to do.
@@ -55,7 +54,7 @@ func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 		}
 	}
 	// Events name payments, and both name batches.
-	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.ageFound} {
+	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneEras, t.ageFound} {
 		if hasDeleted, err := step(before); hasDeleted || err != nil {
 			return hasDeleted, err
 		}

@@ -17,8 +17,6 @@ type Backlog struct {
 	Refills protocol.Amount
 	// Stale is what NeedsRecovery returns.
 	Stale string
-	// Doubt is the error that Accept would return for the whole database, if any.
-	Doubt error
 	// LacksOldKeys means that new payments of the treasury get ErrOldKeysUnread.
 	LacksOldKeys bool
 	// IsUnwitnessed means that new payments are to get ErrUnwitnessed.
@@ -42,7 +40,6 @@ type RouteBacklog struct {
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
 		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: t.lack().Unlinked > mostUnlinked}
-		backlog.Doubt = t.checkMayConfirm()
 		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}

@@ -27,7 +27,7 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
-		if stale, isUnknown = t.state.checkStale(), false; stale != nil {
+		if stale, isUnknown = t.state.checkFresh(), false; stale != nil {
 			return nil
 		}
 		next, err := t.batchAfter(side, last.Hash)
@@ -41,7 +41,7 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.
 			err := check(t) // A recovery may have ended meanwhile.
 			if err == nil && isUnknown {
 				t.state.Stale = why
-				stale = t.state.checkStale()
+				stale = t.state.checkFresh()
 			}
 			return err
 		})
@@ -121,11 +121,11 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			t.setChainEnd(side, finished[side].Cut.Hash)
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
-		t.state.RecoveredAt, t.state.Roll, t.state.Promotion = t.now, roll{}, promotion{} // The cuts give every older copy away.
+		t.state.RecoveredAt = t.now
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
-		t.state.Stale, t.leastVersion = "", t.now
+		t.state.Stale, t.state.Receipts = "", receipts{Floor: max(t.now, t.version)}
 		return nil
 	})
 }

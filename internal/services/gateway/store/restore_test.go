@@ -125,21 +125,3 @@ func TestADumpOfAnOlderSchemaCanBeLoadedOverANewerDatabase(t *testing.T) {
 		f.equal(restored.get("1").Status, payments.Queued)
 	})
 }
-
-func TestAPromotedStandbyThatWasNotSynchronousIsNoticed(t *testing.T) {
-	t.Parallel()
-	primary, standby, location := databasetest.NewPair(t, "fsync=off")
-	primary.Crash()
-	primary.Start("fsync=off", "synchronous_standby_names=")
-	f := replicaOf(t, location)
-	for standby.Run("psql", standby.URL("postgres"), "-c", "SELECT FROM gateway_state") != nil {
-		time.Sleep(50 * time.Millisecond)
-	}
-	standby.Crash()
-	f.deposits(1, 1)
-	f.Close()
-	primary.Crash()
-	standby.Start("fsync=off")
-	f.is(standby.Promote(), nil)
-	f.is(errOf(replicaOf(t, location).Get(t.Context(), IDOf("1"))), ErrStale)
-}

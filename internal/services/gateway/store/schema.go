@@ -91,7 +91,24 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
-	finalRefusalsMigration,
+	joined(finalRefusalsMigration, clockMigration, spareMigration),
+}
+
+// joined makes one migration of the changes of one release.
+func joined(parts ...migration) (all migration) {
+	for _, part := range parts {
+		all.statements += part.statements + ";"
+		all.postgresOnly += part.postgresOnly + ";"
+	}
+	all.fill = func(t *session) (err error) {
+		for i := 0; i < len(parts) && err == nil; i++ {
+			if parts[i].fill != nil {
+				err = parts[i].fill(t)
+			}
+		}
+		return err
+	}
+	return all
 }
 
 var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")

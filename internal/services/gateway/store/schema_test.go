@@ -12,7 +12,7 @@ import (
 func TestAMigrationThatWaitsForABackupLetsOlderReplicasWrite(t *testing.T) {
 	t.Parallel()
 	_, _, location := databasetest.NewPair(t, "fsync=off")
-	old := &fixture{TB: t, Store: ok(connect(location, protocol.Deployment{}, testTreasury))}
+	old := &fixture{TB: t, Store: ok(connect(location, protocol.Deployment{}, testTreasury, true))}
 	defer old.closeFiles()
 	ok(old.db.Writer.Exec("CREATE TABLE gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL);" + schema + booksSchema))
 	ok(old.db.Writer.Exec("INSERT INTO gateway_state VALUES (1, $1)", ok(json.Marshal(state{Identity: old.identity, Schema: 2}))))

@@ -10,23 +10,18 @@ import (
 
 const transactionTimeout = 10 * time.Second
 
-const wentBack = "it lacks commits that a running replica had made"
-
 // session is one transaction.
 type session struct {
 	transaction
 	store *Store
 
-	version      int64
-	leastVersion int64 // for the state that it commits
-	now          int64
-	server       origin
-	state        state
-	pages        map[int64]*page // those that it has read
+	version int64
+	now     int64
+	state   state
+	pages   map[int64]*page // those that it has read
 	// needsConfirming means that a read shows something that a crash must not take back: an end, or what no ledger shows.
 	needsConfirming bool
 	isReview        bool // It may be a recovery's, and its ends need notes all the same.
-	isLeaving       bool // Its commit is the last of this process.
 }
 
 // read runs queries on one snapshot.
@@ -38,7 +33,7 @@ func (s *Store) read(ctx context.Context, do func(*session) error) error {
 		if err := t.loadState(); err != nil {
 			return err
 		}
-		if t.version < committed {
+		if t.lacks(committed) {
 			s.db.Reconnect() // It may be reading a primary that has been replaced.
 			return fmt.Errorf("%w: %s", ErrStale, wentBack)
 		}
@@ -66,23 +61,29 @@ func (s *Store) write(ctx context.Context, do func(*session) error) error {
 // writeAfter is write with some queries that travel with the request for the lock. Every round trip that the lock's holder makes
 // holds up all replicas, and for long if its machine is busy.
 func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do func(*session) error) error {
-	var isEmpty, isOld bool
+	var isEmpty, isOld, isStale bool
+	var version int64
 	err := s.locked(ctx, func(t *session) error {
 		queueReads(t)
 		if err := t.loadState(); err != nil {
 			isEmpty = hasCode(err, undefinedTable)
 			return err
 		}
-		if isOld = t.version < s.version.Load(); isOld {
+		if isStale, isOld = t.state.Stale != "", t.lacks(s.version.Load()); isOld {
 			t.state.Stale, t.state.Leases = wentBack, nil
 		} else if err := do(t); err != nil {
 			return err
 		}
-		t.sign()
 		t.savePages()
 		t.saveState()
+		version = t.version
 		return nil
 	})
+	if err == nil {
+		raise(&s.version, version)
+		s.confirmedAt.Store(new(time.Now()))
+		s.hasMetDamage.CompareAndSwap(isStale, false)
+	}
 	if isEmpty {
 		err = s.create(ctx)
 	}
@@ -106,10 +107,9 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 		if err := do(t); err != nil {
 			return err
 		}
-		if err := t.commit(func() { raise(&s.seen, t.version); admitNext() }); err != nil {
+		if err := t.commit(admitNext); err != nil {
 			return s.noteFault(fmt.Errorf("commit: %w", err))
 		}
-		raise(&s.version, t.version)
 		return nil
 	})
 }

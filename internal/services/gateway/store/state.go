@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -21,11 +20,8 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
-	// LoneTimeline is the timeline of the PostgreSQL server that made the last commit, unless that waited for a standby.
-	LoneTimeline string        `json:",omitempty"`
-	Roll         roll          `json:",omitzero"`
-	Loose        looseStandbys `json:",omitzero"`
-	Promotion    promotion     `json:",omitzero"`
+	Receipts receipts `json:",omitzero"`
+	Unspared unspared `json:",omitzero"`
 
 	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
@@ -52,6 +48,10 @@ type state struct {
 	HasNotes    bool        `json:",omitzero"` // whether gateway_notes has rows
 
 	Books Books `json:",omitzero"`
+
+	// Latest is the highest time that a commit has seen, since redate last ended.
+	Latest int64
+	Eras   []era `json:",omitempty"`
 
 	Day      int64               // since 1970, in UTC
 	Spent    map[string]Spending // on that day, by the name of the API key
@@ -81,11 +81,8 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
 	}
 	var body []byte
-	var server origin
-	scan := func(row scanner) error {
-		return row.Scan(&t.version, &body, &t.now, &server.timeline, &server.standbys, &server.self.Name, &server.self.Slot)
-	}
-	if err := t.each(scan, "SELECT version, body, "+clock+", "+t.store.originColumns+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
+	scan := func(row scanner) error { return row.Scan(&t.version, &body, &t.now) }
+	if err := t.each(scan, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
 		return err
 	}
 	t.now = cmp.Or(t.now, time.Now().UnixMicro())
@@ -98,31 +95,23 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 	case t.state.Identity != t.store.identity:
 		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, t.store.identity)
 	}
-	t.noteServer(server)
+	if t.store.hasMetDamage.Load() {
+		t.state.Stale = cmp.Or(t.state.Stale, isDamaged)
+	}
 	return nil
 }
 
 func (t *session) saveState() {
-	body, _ := json.Marshal(t.state) // A state always encodes.
 	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.
 	old := t.version
-	t.version = max(old, t.store.version.Load(), t.leastVersion) + 1
+	t.version = max(old, t.store.version.Load(), t.state.Receipts.Floor) + 1
+	t.state.Receipts.sign(t.store.name, t.version)
+	t.state.Latest = max(t.state.Latest, t.now)
+	body, _ := json.Marshal(t.state) // A state always encodes.
 	t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
 }
 
 func (s *state) checkFresh() error {
-	if s.Stale == "" && s.Promotion.isInDoubt() {
-		return ErrPromoted
-	}
-	return s.checkStale()
-}
-
-// IsInDoubt reports whether an error refused a write, and stored nothing, because the database may lack data or could lose some unnoticed.
-func IsInDoubt(err error) bool {
-	return errors.Is(err, ErrStale) || errors.Is(err, ErrPromoted) || errors.Is(err, ErrNewcomer)
-}
-
-func (s *state) checkStale() error {
 	if s.Stale != "" {
 		return fmt.Errorf("%w: %s", ErrStale, s.Stale)
 	}

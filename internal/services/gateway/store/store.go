@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,6 +22,7 @@ var (
 	ErrForeign        = errors.New("this gateway cannot use the database")
 	ErrStale          = errors.New("the database has lost data; run `trestle gateway recover`")
 	ErrNotFound       = errors.New("the gateway has no such payment")
+	ErrUnknown        = errors.New("the gateway has no record of this ID, and cannot tell whether it lost the payment in a restore or never issued the ID; if you were given the ID, repeat the request with its idempotency key, which pays at most once")
 	ErrForgotten      = errors.New("the payment ended longer ago than the gateway's retention")
 	ErrConflict       = errors.New("the idempotency key was used for a different request")
 	ErrReferenceInUse = errors.New("another payment has this order or ledger reference")
@@ -41,20 +43,18 @@ type Store struct {
 	treasury common.Address
 
 	needsWitness bool
-	// originColumns selects an origin.
-	originColumns string
 
 	// writing admits one write of this process at a time, in order of arrival.
 	writing chan struct{}
 	// endingOrphans admits one call of endOrphans at a time.
 	endingOrphans chan struct{}
-	// version is that of this process's last durable commit. A database with a lower one has lost data.
-	version atomic.Int64
-	// seen is the highest version that it has read or made.
-	seen atomic.Int64
-	// name is its own on the roll, and attends says whether Attend has put it there.
-	name    string
-	attends atomic.Bool
+	// version is that of this process's last durable commit, and confirmedAt is when it learnt that.
+	version     atomic.Int64
+	confirmedAt atomic.Pointer[time.Time]
+	// name is its own in the state's receipts.
+	name string
+	// hasMetDamage means that the database has yet to record that a page or a row of it is corrupt.
+	hasMetDamage atomic.Bool
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered atomic.Int64
 	// fault is the last failure that was the database's, until Check finds that it has passed.
@@ -70,14 +70,14 @@ type Store struct {
 }
 
 // connect makes no query.
-func connect(location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
-	db, err := database.Open(location, database.Options{IsDurable: true, Readers: readConnections, Writers: writeConnections})
+func connect(location string, deployment protocol.Deployment, treasury common.Address, checksPages bool) (*Store, error) {
+	db, err := database.Open(location, database.Options{IsDurable: true, ChecksPages: checksPages, Readers: readConnections, Writers: writeConnections})
 	if err != nil {
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
 	return &Store{
-		db: db, treasury: treasury, originColumns: noOrigin, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
-		endingOrphans: make(chan struct{}, 1), name: rand.Text(),
+		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
+		endingOrphans: make(chan struct{}, 1), name: rand.Text()[:10],
 		// A move of the bridge keeps the tokens, so it keeps the database too.
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
@@ -92,13 +92,15 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 // OpenThrough is Open for a caller that stands between the store and its connections, as the simulation does.
 // wrap may replace the two pools before their first query.
 func OpenThrough(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address, wrap func(*database.DB)) (*Store, error) {
-	s, err := connect(location, deployment, treasury)
+	s, err := connect(location, deployment, treasury, true)
 	if err != nil {
 		return nil, err
 	}
 	wrap(s.db)
 	if err := s.prepare(ctx); err != nil {
-		s.closeFiles()
+		if s.closeFiles(); database.IsCorrupt(err) || errors.Is(err, errCorrupt) {
+			err = damaged("a page or a row is corrupt")
+		}
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -111,9 +113,7 @@ func OpenThrough(ctx context.Context, location string, deployment protocol.Deplo
 func (s *Store) prepare(ctx context.Context) (err error) {
 	var doubt string
 	if s.db.IsPostgres {
-		if err = s.peek(ctx, (*session).checkStandby); err == nil {
-			err = s.askForTimelines(ctx)
-		}
+		err = s.peek(ctx, (*session).checkStandby)
 	} else {
 		s.file, doubt, err = openFile(ctx, s.db.Path)
 	}
@@ -139,7 +139,6 @@ func (s *Store) prepare(ctx context.Context) (err error) {
 func (s *Store) Close() {
 	s.stop()
 	s.running.Wait()
-	s.leave()
 	s.closeFiles()
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"time"
+
+	"trestle.example/trestle/internal/plumbing/database"
 )
 
 // transaction hides the differences between the two databases. Statements are queued, and flush runs them in order, which
@@ -31,7 +34,11 @@ type row struct {
 func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) error) error {
 	run := func(tx transaction) error {
 		err := do(&session{transaction: tx, store: s, pages: map[int64]*page{}})
+		if database.IsCorrupt(err) {
+			err = fmt.Errorf("%w: %w", errCorrupt, err)
+		}
 		if errors.Is(err, errCorrupt) {
+			s.hasMetDamage.Store(true)
 			return s.noteFault(err)
 		}
 		return err

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/protocol"
 )
 
@@ -58,6 +58,8 @@ func (s *Store) checkOrigin(ctx context.Context) error {
 	})
 }
 
+const isDamaged = "a page or a row of it is corrupt, so restore a backup first"
+
 func damaged(sign string) error {
 	return fmt.Errorf("%w: it is damaged, or a mix of old and new data (%s); restore a backup into an empty folder or database, and run `trestle gateway recover`",
 		ErrForeign, sign)
@@ -93,9 +95,9 @@ func (s *Store) CheckWhole(ctx context.Context) error {
 	if s.db.IsPostgres {
 		return nil
 	}
-	var first string
-	if err := s.db.Reader.QueryRowContext(ctx, "PRAGMA integrity_check(1)").Scan(&first); err != nil || first == "ok" {
-		return err
+	err := database.CheckIntegrity(ctx, s.db.Reader)
+	if database.IsCorrupt(err) {
+		return damaged(err.Error())
 	}
-	return damaged(strings.Join(strings.Fields(first), " "))
+	return err
 }

@@ -85,9 +85,6 @@ func (t *session) hold(rows ...row) bool {
 // noteLink records that a batch has a link of the Witness, and gives it its notes.
 func (t *session) noteLink(number int64, b *Batch) (err error) {
 	t.state.Unwitnessed.Since = 0
-	if r := &t.state.Roll; len(r.Newcomers) > 0 {
-		r.Link = cmp.Or(r.Link, number)
-	}
 	if len(b.Members) == 0 {
 		b.Notes, err = t.takeNotes(number)
 	}
@@ -157,13 +154,15 @@ func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
 	return err
 }
 
-// AwaitsWitness reports whether a restore could still undo a payment's failure or cancellation unnoticed.
+// AwaitsWitness reports whether a restore could still undo a payment's failure, cancellation or withholding unnoticed, or has done so.
 func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
 	return reading(ctx, s, func(t *session) (bool, error) {
-		if t.state.Unwitnessed.HeldSince == 0 {
-			return false, nil
+		p, described, err := t.get(id)
+		if err = cmp.Or(t.state.checkFresh(), err); err != nil || !stageOf(described.Status).isUnpaid() && !IsWithheld(described.Reason) {
+			return true, err
 		}
-		held, err := column[int64](t, "SELECT seq FROM gateway_payments JOIN gateway_unwitnessed USING (seq) WHERE id = $1", short(id[:]))
+		held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = $1", p.Seq)
+		t.needsConfirming = len(held) == 0
 		return len(held) > 0, err
 	})
 }
@@ -176,8 +175,6 @@ type Lack struct {
 	HasEnds, HasOrders bool
 	// Held is the age of the first end that cannot be shown.
 	Held time.Duration
-	// HasNewcomers means that a replica waits for Admit.
-	HasNewcomers bool
 }
 
 func (t *session) lack() Lack {
@@ -190,7 +187,7 @@ func (t *session) lack() Lack {
 	lacking := t.state.Unwitnessed
 	return Lack{
 		Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince),
-		HasOrders: t.state.Unnoted != unnoted{}, HasNewcomers: t.state.Roll.Link != 0,
+		HasOrders: t.state.Unnoted != unnoted{},
 	}
 }
 

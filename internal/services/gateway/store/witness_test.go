@@ -26,3 +26,17 @@ func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
 		f.equal(f.story(), []string{"1 cancelled"})
 	})
 }
+
+func TestACancellationThatARestoreHasUndoneIsNotConfirmed(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.RequireWitness()
+		f.deposits(1, 1)
+		restore := f.backUp()
+		ok(f.Cancel(f.Context(), IDOf("1")))
+		restore()
+		other := replicaOf(f, f.location)
+		f.equal(ok(other.AwaitsWitness(f.Context(), IDOf("1"))), true)
+		f.is(f.term.Renew(f.Context()), ErrNotLeader)
+		f.is(errOf(f.AwaitsWitness(f.Context(), IDOf("1"))), ErrStale)
+	})
+}

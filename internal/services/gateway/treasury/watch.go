@@ -38,28 +38,14 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 
 func (t *Treasury) releaseEnds(ctx context.Context) error {
 	lack, err := t.config.Store.Lack(ctx)
-	if err != nil || lack.Held == 0 && !lack.HasNewcomers {
+	if err != nil || lack.Held == 0 {
 		return err
 	}
 	ends, err := t.config.Client.ChainEnds(ctx, store.Witness, t.config.Key.Address())
-	if err == nil && lack.HasNewcomers {
-		err = t.config.Store.Admit(ctx, ends.Final[0].Hash)
-	}
 	if err != nil {
 		return err
 	}
 	return t.config.Store.ReleaseEnds(ctx, ends)
-}
-
-// attend keeps the replica on the database's roll, and compares a promoted standby with a new block.
-func (t *Treasury) attend(ctx context.Context) error {
-	if isUnconfirmed, err := t.config.Store.Attend(ctx); !isUnconfirmed {
-		return err
-	}
-	if t.CatchUp(ctx, time.Now()); ctx.Err() != nil {
-		return fmt.Errorf("compare the promoted database with a new block: %w", ctx.Err())
-	}
-	return t.config.Store.ConfirmPromotion(ctx)
 }
 
 func (t *Treasury) lacks(side protocol.Side, link client.ChainEnd) string {
@@ -94,7 +80,6 @@ func (t *Treasury) Watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { repeat(ctx, t.config.Log.With("task", "ends"), releaseEvery, t.releaseEnds) })
-	tasks.Go(func() { repeat(ctx, t.config.Log.With("task", "roll"), checkEvery, t.attend) })
 	for _, side := range protocol.Sides {
 		log := t.config.Log.With("task", "check", "ledger", side.Title())
 		tasks.Go(func() { repeat(ctx, log, checkEvery, func(ctx context.Context) error { return t.check(ctx, side) }) })

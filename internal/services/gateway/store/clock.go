@@ -1,0 +1,160 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"time"
+)
+
+// The database's clock can be wrong for a while, in either direction. Nothing in this file outlasts its correction.
+
+const (
+	// smallStep is how far the clock can go back before payments are dated by it again, and not after the last one.
+	smallStep = time.Second
+	// mostAhead is how far a stored time can be ahead of every clock before it counts as wrong.
+	mostAhead = time.Minute
+)
+
+// clockMigration adds what the API keys spent on the last few days. Until it, events' numbers were the highest time that had been seen.
+var clockMigration = migration{
+	statements: "CREATE TABLE gateway_days (day BIGINT PRIMARY KEY, body BYTEA NOT NULL)",
+	fill: func(t *session) error {
+		t.state.Latest = max(t.state.Newest.Created, t.state.LastEvent)
+		return nil
+	},
+}
+
+// SetLedgerTime gives the time of a recent block, which is a second opinion on the database's clock.
+func (s *Store) SetLedgerTime(at time.Time) { s.ledgerTime.Store(at.UnixMicro()) }
+
+// earliest is a time that has come by both the database's clock and the ledger's.
+func (t *session) earliest() int64 { return min(t.now, cmp.Or(t.store.ledgerTime.Load(), t.now)) }
+
+// longerAgoThan returns the time that is a retention ago by both, so a clock that jumps deletes nothing early.
+func (t *session) longerAgoThan(retention time.Duration) int64 {
+	return t.earliest() - retention.Microseconds()
+}
+
+// era is the payments from one on, until the clock next went back. Within it, their times rise with their Seqs.
+type era struct {
+	First int64
+	// Offset is added to its pages' times, so that the times of all pages rise with their numbers.
+	Offset int64
+}
+
+// dateNext returns the time of the next payment.
+func (t *session) dateNext() int64 {
+	s := &t.state
+	if back := s.Newest.Created - t.now; back > smallStep.Microseconds() {
+		s.Eras = append(s.Eras, era{First: s.Newest.Seq + 1, Offset: s.offset() + back + 1})
+		return t.now
+	}
+	return max(t.now, s.Newest.Created+1)
+}
+
+func (s *state) offset() int64 {
+	if len(s.Eras) == 0 {
+		return 0
+	}
+	return s.Eras[len(s.Eras)-1].Offset
+}
+
+// stretch is the part of a span that lies in one era.
+type stretch struct {
+	span
+	offset int64
+}
+
+// stretches divides a span, in order of Seqs.
+func (s *state) stretches(within span) (all []stretch) {
+	var current era
+	for _, next := range append(s.Eras[:len(s.Eras):len(s.Eras)], era{First: math.MaxInt64}) {
+		if part := (span{max(within.first, current.First), min(within.last, next.First-1)}); part.first <= part.last {
+			all = append(all, stretch{part, current.Offset})
+		}
+		current = next
+	}
+	return all
+}
+
+// pruneEras forgets the eras whose pages are gone.
+func (t *session) pruneEras(int64) (bool, error) {
+	if len(t.state.Eras) < 2 {
+		return false, nil
+	}
+	first, err := column[int64](t, "SELECT number FROM gateway_pages ORDER BY number LIMIT 1")
+	for err == nil && len(t.state.Eras) > 1 && (len(first) == 0 || t.state.Eras[1].First <= first[0]*pageSize) {
+		t.state.Eras = t.state.Eras[1:]
+	}
+	return false, err
+}
+
+// SpentToday returns what counts against an API key's daily limits.
+func (s *Store) SpentToday(ctx context.Context, caller string) (Spending, error) {
+	return reading(ctx, s, func(t *session) (Spending, error) {
+		spent, err := t.spentToday()
+		return spent[caller], err
+	})
+}
+
+func dayOf(microseconds int64) int64 { return microseconds / (24 * time.Hour).Microseconds() }
+
+func (t *session) spentToday() (spent map[string]Spending, _ error) {
+	if dayOf(t.now) == t.state.Day {
+		return t.state.Spent, nil
+	}
+	bodies, err := column[[]byte](t, "SELECT body FROM gateway_days WHERE day = $1", dayOf(t.now))
+	if len(bodies) > 0 && json.Unmarshal(bodies[0], &spent) != nil {
+		return nil, errCorrupt
+	}
+	return spent, err
+}
+
+// turnDay gives the state today's spending. It keeps that of the day which it leaves, since the clock may come back to it.
+func (t *session) turnDay() error {
+	spent, err := t.spentToday()
+	if today := dayOf(t.now); err == nil && today != t.state.Day {
+		left, _ := json.Marshal(t.state.Spent) // A map of numbers always encodes.
+		t.exec("DELETE FROM gateway_days WHERE day < $1", dayOf(t.earliest())-7)
+		t.insert("gateway_days", []row{{[]int64{t.state.Day}, left}}, "ON CONFLICT (day) DO UPDATE SET body = excluded.body")
+		t.state.Day, t.state.Spent = today, spent
+	}
+	return err
+}
+
+// datedColumns are the stored times that something waits for, or counts a retention from.
+var datedColumns = []struct{ table, key, column string }{
+	{"gateway_verdicts", "seq", "due"}, {"gateway_events", "last", "created"}, {"gateway_pages", "number", "ended"}, {"gateway_progress", "number", "ended"},
+	{"gateway_entries", "number", "sealed"}, {"gateway_costs", "block", "created"}, {"gateway_holdings", "block", "created"},
+}
+
+// redate brings some of the times that a clock stored while it was ahead back to the present. It reports whether there may be more.
+func (t *session) redate() (hasMore bool, _ error) {
+	const atOnce = 4_096
+	now := max(t.now, t.store.ledgerTime.Load())
+	limit := max(now, time.Now().UnixMicro()) + mostAhead.Microseconds()
+	if t.state.Latest <= limit {
+		return false, nil
+	}
+	for _, c := range datedColumns {
+		keys, err := column[int64](t, fmt.Sprintf("SELECT %s FROM %s WHERE %s > $1 AND %[3]s <> 0 LIMIT $2", c.key, c.table, c.column), limit, atOnce)
+		if err != nil {
+			return false, err
+		}
+		if len(keys) > 0 {
+			to := now
+			if c.column == "due" { // It goes by the leader's clock.
+				to = 1
+			}
+			t.exec(fmt.Sprintf("UPDATE %s SET %s = $2 WHERE %s = ANY($1)", c.table, c.column, c.key), keys, to)
+		}
+		if len(keys) == atOnce {
+			return true, nil
+		}
+	}
+	t.state.Latest, t.state.RecoveredAt = now, min(t.state.RecoveredAt, now)
+	return false, nil
+}

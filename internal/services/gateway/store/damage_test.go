@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+)
+
+// withKeys leaves the key "1" pruned, and "2" stored.
+func (f *fixture) withKeys() {
+	f.pay(1, 1)
+	f.pruneAll()
+	f.deposits(2, 2)
+	f.is(errOf(f.Get(f.Context(), IDOf("1"))), ErrForgotten)
+}
+
+// expectStop repeats a key whose record is damaged.
+func (f *fixture) expectStop(one Submission) {
+	f.Helper()
+	f.is(errOf(f.Accept(f.Context(), []Submission{one})), errCorrupt)
+	f.is(f.tryAccept("new"), ErrStale)
+}
+
+func TestNoFlippedBitOfAKeyInAFileRepeatsAPayment(t *testing.T) {
+	t.Parallel()
+	stored, pruned := IDOf("2"), IDOf("1")
+	for key, damage := range map[string]func(path string){
+		"2": func(path string) { flip(path, leafOfIndex, stored[:7]) }, "1": func(path string) { flip(path, leafOfTable, append([]byte{0}, pruned[8:]...)) },
+	} {
+		f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+		f.withKeys()
+		f.Close()
+		damage(f.location)
+		f = replicaOf(t, f.location)
+		f.expectStop(deposit(key))
+		f.is(f.CheckWhole(t.Context()), ErrForeign)
+	}
+}
+
+func TestNoDamagedPageOfPostgresRepeatsAPayment(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		relation, key string
+		damage        func(page []byte, id ID)
+	}{
+		{"gateway_payments_by_id", "2", flipID}, {"gateway_keys_pkey", "1", flipID},
+		{"gateway_payments", "2", zeroPage}, {"gateway_keys", "1", zeroPage},
+	} {
+		t.Run(c.relation, func(t *testing.T) {
+			t.Parallel()
+			server := databasetest.NewServer(t, "fsync=off")
+			f := replicaOf(t, server.URL("postgres")).lead(time.Minute)
+			f.withKeys()
+			other := replicaOf(t, f.location)
+			var path string
+			f.is(f.db.Reader.QueryRow("SELECT pg_relation_filepath($1)", c.relation).Scan(&path), nil)
+			ok(f.db.Writer.Exec("CHECKPOINT"))
+			server.Crash()
+			file := ok(os.ReadFile(filepath.Join(server.Data(), path)))
+			c.damage(file[len(file)-8192:], IDOf(c.key))
+			f.is(os.WriteFile(filepath.Join(server.Data(), path), file, 0o600), nil)
+			server.Start("fsync=off")
+			f.db.Reconnect()
+			other.db.Reconnect()
+
+			f.expectStop(deposit(c.key))
+			f.is(errOf(f.GetByKey(t.Context(), c.key)), ErrStale)
+			f.is(f.term.Renew(t.Context()), nil)
+			f.is(other.tryAccept("new"), ErrStale)
+		})
+	}
+}
+
+// flipID flips a bit of a key's entry in an index, whose numbers are little-endian.
+func flipID(page []byte, id ID) { page[bytes.Index(page, []byte{id[3], id[2], id[1], id[0]})] ^= 1 }
+
+func zeroPage(page []byte, _ ID) { clear(page) }
+
+func TestAnOldVersionOfAPageThatComesBackIsNotPaidAgain(t *testing.T) {
+	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	f.deposits(1, 2)
+	ok(f.db.Writer.Exec("CREATE TABLE old AS SELECT * FROM gateway_pages"))
+	b := f.seal(Deposits, 1)
+	f.record(b, payments.Succeeded, b.Members)
+	ok(f.db.Writer.Exec(`ALTER TABLE gateway_pages DROP CONSTRAINT gateway_pages_pkey, REPLICA IDENTITY FULL; INSERT INTO gateway_pages SELECT * FROM old`))
+	f.is(errOf(f.term.Queued(t.Context(), Deposits, 2)), errCorrupt)
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/protocol"
+)
+
+// load gives an empty database the tables of an older schema, and the rows that a gateway of that schema wrote.
+func load(location, name string, schema int) {
+	old := ok(database.Open(location, database.Options{}))
+	defer old.Close()
+	statements, rows := "CREATE TABLE gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL);", string(ok(os.ReadFile("testdata/"+name)))
+	for _, step := range migrations[:schema] {
+		if statements += step.statements + ";"; old.IsPostgres {
+			statements += step.postgresOnly + ";"
+		}
+	}
+	if old.IsPostgres {
+		if rows = strings.ReplaceAll(rows, "X'", `'\x`); strings.Contains(statements, "gateway_origin") {
+			rows += setOrigin
+		}
+	}
+	ok(old.Writer.Exec(old.Adapt(statements + rows)))
+}
+
+// openLoaded opens it as the lab's gateway, which wrote the rows.
+func openLoaded(t *testing.T, location string) (*Store, error) {
+	return Open(t.Context(), location, protocol.Deployment{
+		Ashgrove: protocol.End{ChainID: 7001, Token: common.HexToAddress("0x9d980AAE1B2173e242e6E8ED527463B2E1Bf7B56")},
+		Brindle:  protocol.End{ChainID: 7002, Token: common.HexToAddress("0x39BEfc69F7e0Bee2Ee7b0f41286C159E83C72dd0")},
+	}, common.HexToAddress("0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e"))
+}
+
+func labRequest(key string, dollars protocol.Amount) Submission {
+	one := deposit(key)
+	one.Request.Recipient, one.Request.Amount = common.Address{0: 0xee, 19: 1}, dollars*protocol.Unit
+	return one
+}
+
+// The gateway of commit 47ddc915 wrote the rows, gave these IDs, and was killed.
+func TestADatabaseOfSchema12OpensWhole(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		location := fresh()
+		load(location, "schema12.sql", 12)
+		f := &fixture{TB: t, Store: ok(openLoaded(t, location))}
+		defer f.Close()
+		f.equal(ok(f.NeedsRecovery(t.Context())), "")
+		for i, want := range []struct {
+			key, id string
+			status  payments.Status
+		}{
+			{"pruned", "pay_981101248b7482f6bfb7558281374a54", payments.Succeeded}, {"paid", "pay_c08a4c4664c56f586d78c2f5dd96a862", payments.Succeeded},
+			{"sent", "pay_98573571fce29c1426f01c15aa80f76a", payments.Sent}, {"last", "pay_c2306735c6c8270cee59d7568b63a184", payments.Queued},
+		} {
+			got := f.accept(labRequest(want.key, protocol.Amount(10*(i+1))))[0]
+			f.equal([]any{got.IsRepeat, got.Payment.ID, got.Payment.Status}, []any{true, want.id, want.status})
+		}
+		f.equal(f.accept(labRequest("refused", 1))[0].Err != nil, true)
+		f.is(f.accept(labRequest("new", 1))[0].Err, nil)
+		written := time.Date(2027, 1, 10, 4, 54, 0, 0, time.UTC)
+		f.equal(len(ok(f.List(t.Context(), Filter{From: written, Before: written.Add(70 * time.Second)})).Payments), 3)
+		f.is(f.CheckWhole(t.Context()), nil)
+
+		if f.db.IsPostgres { // Its old keys get their second records.
+			f.is(f.Prune(t.Context(), 100*365*day), nil)
+			ok(f.db.Writer.Exec("DELETE FROM gateway_keys; DELETE FROM gateway_payments"))
+			for _, key := range []string{"pruned", "paid", "last"} {
+				f.hasMetDamage.Store(false)
+				f.is(errOf(f.GetByKey(t.Context(), key)), errCorrupt)
+			}
+		}
+	})
+}
+
+func TestAFileOfSchema12WithADamagedIndexIsRefused(t *testing.T) {
+	t.Parallel()
+	path, id := filepath.Join(t.TempDir(), "gateway.db"), IDOf("paid")
+	load(path, "schema12.sql", 12)
+	flip(path, leafOfIndex, id[:7])
+	(&fixture{TB: t}).is(errOf(openLoaded(t, path)), ErrForeign)
+}
+
+const leafOfIndex, leafOfTable = 0x0a, 0x0d
+
+// flip flips a bit of some bytes, in the pages of one kind of an SQLite file.
+func flip(path string, kind byte, entry []byte) {
+	const size = 4096
+	file := ok(os.ReadFile(path))
+	for page := range slices.Chunk(file, size) {
+		if at := bytes.LastIndex(page, entry); at >= 0 && page[0] == kind {
+			page[at+len(entry)-1] ^= 1
+		}
+	}
+	ok(0, os.WriteFile(path, file, 0o600))
+}
