@@ -18,6 +18,12 @@ const ended = (r, status, form, ledger = 'ashgrove') =>
     report(r, 'list', status, (order) => order.form === form && order.ledger === ledger),
   )
 const refusedPost = (r) => r.signedPosts.find(({ retryAfter }) => retryAfter)
+/** Adds a request of two payments that is refused twice, and has the receiver take only the first of them alone. */
+function divideAndForget(r) {
+  const events = [-1, -2].map((number) => ({ number, payment: `pay_${number}` }))
+  const whole = { ...refusedPost(r), id: 'whole', events, retryAfter: false }
+  r.signedPosts.push(whole, whole, { ...whole, id: 'part', events: events.slice(0, 1), taken: true })
+}
 const without = (r, unwanted) => (r.reports = r.reports.filter((each) => !unwanted(each)))
 
 /** Has Brindle's token move an order's money in the last block. */
@@ -135,6 +141,7 @@ export const GATEWAY = [
   ['a post with a wrong signature', events.webhookTellsEveryChange, (r) => (r.signedPosts[0].signature += '=')],
   ['a retry with another body', webhooks.idsNameBodies, (r) => (refusedPost(r).digest = '')],
   ['a retry under another ID', webhooks.retriesKeepTheRules, (r) => (refusedPost(r).id = '')],
+  ['a divided request that loses a payment', webhooks.retriesKeepTheRules, divideAndForget],
   ['a retry before its time', webhooks.retriesKeepTheRules, (r) => (refusedPost(r).retryAfter += 2)],
   ['events out of order', events.webhookTellsEveryChange, (r) => (report(r, 'webhook', 'succeeded', ({ form }) => form === 'treasury').number = 1)],
   [

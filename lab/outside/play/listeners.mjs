@@ -71,7 +71,8 @@ export class Listeners {
       const taken = Math.random() >= this.refusing[hook]
       const retryAfter = !taken && hook === 'events' && this.retryAfter
       const [digest, bytes] = [createHash('sha256').update(body).digest('base64'), Buffer.byteLength(body)]
-      this.record.signedPosts.push({ hook, id, digest, bytes, at: Date.now(), stamp: 1000 * stamp, signature, expected, taken, retryAfter })
+      const events = JSON.parse(body).events?.map(({ number, payment }) => ({ number, payment: payment.id }))
+      this.record.signedPosts.push({ hook, id, digest, bytes, events, at: Date.now(), stamp: 1000 * stamp, signature, expected, taken, retryAfter })
       if (taken) response.setHeader('content-type', 'application/json').end(JSON.stringify(take(JSON.parse(body), id)))
       else response.writeHead(503, retryAfter ? { 'retry-after': retryAfter } : {}).end()
     })
