@@ -18,7 +18,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(nodeCommand(), databaseCommand(), upCommand(), demoCommand(), planCommand(), runCommand(), simCommand(), benchCommand(), answersCommand(), sendingCommand(), lookupsCommand(), liarCommand(), chaosCommand())
+	root.AddCommand(nodeCommand(), databaseCommand(), upCommand(), demoCommand(), planCommand(), runCommand(), simCommand(), benchCommand(), answersCommand(), sendingCommand(), lookupsCommand(), phasesCommand(), liarCommand(), chaosCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
