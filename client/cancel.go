@@ -2,16 +2,10 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -30,67 +24,25 @@ func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Directi
 	if err := validateReferences(direction, unwanted); err != nil {
 		return Uses{}, err
 	}
-	uses, both, err := c.cancelOn(ctx, key, direction, unwanted)
-	if err == nil && direction == protocol.Deposits {
-		if err = c.cancelInstant(ctx, key, uses, &both); err != nil {
-			err = fmt.Errorf("%w: no deposit can pay the references, but an instant payment may: %s", ErrUnconfirmed, reasonOf(err).Error())
-		}
-	}
+	found, both, err := c.cancelOn(ctx, key, direction, unwanted)
 	if err != nil {
 		return Uses{}, err
 	}
-	return Uses{uses, both.asOf()}, nil
+	if direction != protocol.Deposits || !slices.ContainsFunc(found, claim.isCancelledText) {
+		return Uses{usesOf(found), both.asOf()}, nil
+	}
+	uses, err := read(ctx, c, func(later views) (Uses, error) {
+		settled, err := later[protocol.Brindle].withOwnEnds(ctx, found)
+		both[protocol.Brindle] = later[protocol.Brindle]
+		return Uses{usesOf(settled), both.asOf()}, err
+	})
+	if err != nil {
+		return Uses{}, fmt.Errorf("%w: no deposit can pay the references, but whether one was paid instantly is not known: %s", ErrUnconfirmed, reasonOf(err).Error())
+	}
+	return uses, nil
 }
 
-// cancelInstant also cancels a treasury's cancelled texts on Brindle, and notes those that an instant payment has used first.
-//
-// SECURITY: a gateway can pay a deposit's text there, and only that ledger can stop a batch that is on its way to it.
-func (c *Client) cancelInstant(ctx context.Context, key Key, uses []Use, both *views) error {
-	var texts []Reference
-	var places []int
-	for i, use := range uses {
-		if use.Text != "" && use.State == Cancelled {
-			texts, places = append(texts, use.Reference), append(places, i)
-		}
-	}
-	if len(texts) == 0 {
-		return nil
-	}
-	if isTreasury, err := c.linksOnBrindle(ctx, key.Address()); !isTreasury {
-		return err
-	}
-	there, later, err := c.cancelOn(ctx, key, protocol.Payouts, texts)
-	for i, use := range there {
-		if *both = later; use.Payment != nil && use.Payment.Instant {
-			uses[places[i]] = use
-		}
-	}
-	return err
-}
-
-// linksOnBrindle reports whether an account sends linked batches there, as a gateway does. Its first may be in the mempool, so
-// for an account that has sent none it waits until the transactions that are pending now are in blocks.
-func (c *Client) linksOnBrindle(ctx context.Context, account common.Address) (bool, error) {
-	pending, err := c.brindle.nodes.PendingNonce(ctx, account)
-	for err == nil {
-		var v *view
-		if v, err = c.brindle.lookAnyway(ctx); err != nil {
-			break
-		}
-		last, unread := v.lastLink(ctx, account)
-		included, uncounted := v.RPC.Nonce(ctx, account, v.head.Hash)
-		if err = cmp.Or(unread, uncounted); err == nil && (last.Block != 0 || included >= pending) {
-			return last.Block != 0, nil
-		} else if err == nil || hasReason(err, ethrpc.Moved) {
-			c.reportTrouble(fmt.Errorf("%s has a transaction that waits for a block of %s", account, v.name))
-			service.Sleep(ctx, time.Second)
-			err = ctx.Err()
-		}
-	}
-	return false, err
-}
-
-func (c *Client) cancelOn(ctx context.Context, key Key, direction protocol.Direction, unwanted []Reference) (_ []Use, both views, _ error) {
+func (c *Client) cancelOn(ctx context.Context, key Key, direction protocol.Direction, unwanted []Reference) (_ []claim, both views, _ error) {
 	var found []claim
 	source, _, err := c.ensure(ctx, c.source(direction), key, idempotentCall{
 		done: func(at *view) (_ bool, err error) {
@@ -116,7 +68,7 @@ func (c *Client) cancelOn(ctx context.Context, key Key, direction protocol.Direc
 		return nil, both, err
 	}
 	c.saw(transfer.MinBlockOn(source.side, source.head.Number))
-	return usesOf(found), both, nil
+	return found, both, nil
 }
 
 // cancellation returns the call that cancels the unused claims.

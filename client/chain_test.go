@@ -354,11 +354,11 @@ func TestCheckJudgesEachOrderByItself(t *testing.T) {
 		c.add(chain, 1, 4, true) // It stays pending, and leaves six dollars.
 		orders := []Order{
 			Burn(sender, 3*dollar, ""), Burn(refused, dollar, ""), Burn(common.Address{}, dollar, ""), Burn(sender, 300_000*dollar, ""),
-			Burn(sender, dollar, "paid"), Burn(sender, dollar, " unclean"), Burn(sender, 4*dollar, "new"), Burn(sender, dollar, ""),
+			Burn(sender, dollar, "paid"), Burn(sender, dollar, " unclean"), Burn(sender, 4*dollar, ""), Burn(sender, dollar, ""), Burn(sender, dollar, "new"),
 		}
 		for instant, want := range map[bool][]Obstacle{
-			false: {"", "", RecipientRefused, AmountOutOfRange, ReferenceUsed, InvalidReference, FundsShort, ""},
-			true:  {"", RecipientRefused, RecipientRefused, AmountOutOfRange, ReferenceUsed, InvalidReference, FundsShort, FundsShort},
+			false: {"", "", RecipientRefused, AmountOutOfRange, ReferenceUsed, InvalidReference, FundsShort, "", ""},
+			true:  {"", RecipientRefused, RecipientRefused, AmountOutOfRange, ReferenceUsed, InvalidReference, FundsShort, FundsShort, InvalidReference},
 		} {
 			checked := must.Get(chain.Check(c.ctx, orders, CheckOptions{Instant: instant, Reserve: audittest.Opening - 11*dollar}))
 			if !slices.EqualFunc(checked.Verdicts, want, func(v Verdict, o Obstacle) bool { return v.Obstacle == o }) {

@@ -14,32 +14,41 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// otherLedgerPatience is how long instant payments wait for Ashgrove's newest block, before those with texts are set aside.
-const otherLedgerPatience = 2 * time.Second
+// An instant payment has no text, so Ashgrove alone decides whether a deposit's text pays. But gateways up to 47ddc915 paid texts
+// instantly, and those stay paid. This file finds them on Brindle.
 
-// usedTexts returns a verdict for each of some texts that is used, or of which the nodes cannot tell. Its Use is then not final.
-//
-// SECURITY: a text pays once in a direction, and a deposit is paid on Brindle if it is instant. Neither ledger knows the other's texts.
+// brindlePatience is how long deposits wait for Brindle's newest block, before those with texts are set aside.
+const brindlePatience = 2 * time.Second
+
+var errInstantText = errors.New("an instant payment cannot have a text reference, since a deposit could pay that text too; " +
+	"to have the text paid once, send it at standard speed")
+
+// usedTexts returns a verdict for each of some texts that cannot be paid, or of which the nodes cannot tell. Its Use is then not final.
 func (ch *Chain) usedTexts(ctx context.Context, at *view, texts map[int]claim, isInstant bool) map[int]Verdict {
 	verdicts := at.verdictsOn(ctx, texts)
-	unused := maps.Clone(texts)
-	maps.DeleteFunc(unused, func(i int, _ claim) bool { // Brindle may have paid a text that Ashgrove has cancelled.
+	unpaid := maps.Clone(texts)
+	maps.DeleteFunc(unpaid, func(i int, _ claim) bool { // Brindle may have paid a text that Ashgrove has cancelled.
 		return verdicts[i].Err != nil && (isInstant || verdicts[i].Use.State != Cancelled)
 	})
-	if len(unused) == 0 || !isInstant && at.side != protocol.Ashgrove {
+	if isInstant { // SECURITY: neither ledger knows the other's texts, so no look at Ashgrove could stop a deposit in the next block.
+		for i := range unpaid {
+			verdicts[i] = Verdict{Obstacle: InvalidReference, Err: errInstantText}
+		}
+	}
+	if len(unpaid) == 0 || at.side != protocol.Ashgrove {
 		return verdicts
 	}
-	looking, stop := context.WithTimeout(ctx, otherLedgerPatience)
+	looking, stop := context.WithTimeout(ctx, brindlePatience)
 	defer stop()
-	other, err := ch.client.source(at.side.Other().Outbound()).lookCurrent(looking)
+	brindle, err := ch.client.brindle.lookCurrent(looking)
 	if err != nil {
-		for i, text := range unused {
+		for i, text := range unpaid {
 			verdicts[i] = doubtfulVerdict(text, err)
 		}
 		return verdicts
 	}
-	for i, verdict := range other.verdictsOn(ctx, unused) {
-		if use := verdict.Use; isInstant || use.State == "" || use.Payment != nil && use.Payment.Instant { // Any other is a payout's.
+	for i, verdict := range brindle.verdictsOn(ctx, unpaid) {
+		if use := verdict.Use; use.State == "" || use.Payment != nil && use.Payment.Instant { // Any other is a payout's.
 			verdicts[i] = verdict
 		}
 	}
@@ -98,8 +107,6 @@ func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, o
 }
 
 // addInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
-//
-// SECURITY: a treasury's text that Ashgrove has cancelled is only HalfCancelled while Brindle can still pay it.
 func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 	var texts []claim
 	var places []int
@@ -119,20 +126,15 @@ func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 		err = v.markFinal(ctx, found)
 	}
 	for i, one := range found {
-		switch deposit := &deposits[places[i]]; {
-		case one.Payment != nil && one.Payment.Instant:
-			*deposit = one
-		case one.State == Unused && deposit.State == Cancelled:
-			deposit.State, deposit.Final = HalfCancelled, false
-		default:
-			deposit.Final = deposit.Final && one.Final
+		if one.Payment != nil && one.Payment.Instant {
+			deposits[places[i]] = one
 		}
 	}
 	return cmp.Or(v.named(err), v.behind)
 }
 
-// settle is markFinal for a caller that will say how some references have ended. Only Brindle can end a deposit's text that
-// Ashgrove has cancelled, so such a claim may turn out to be paid, or half cancelled.
+// settle is markFinal for a caller that will say how some references have ended. A deposit's text that Ashgrove has cancelled
+// may turn out to have been paid instantly.
 func (c *Client) settle(ctx context.Context, at *view, found []claim) error {
 	if err := at.markFinal(ctx, found); err != nil || at.side != protocol.Ashgrove || !slices.ContainsFunc(found, claim.isCancelledText) {
 		return err
@@ -160,13 +162,3 @@ func (v *view) withOwnEnds(ctx context.Context, deposits []claim) ([]claim, erro
 }
 
 func (c claim) isCancelledText() bool { return c.Text != "" && c.State == Cancelled }
-
-// checkWhollyCancelled returns an error for the first claim that is half cancelled.
-func checkWhollyCancelled(found ...claim) error {
-	for _, one := range found {
-		if one.State == HalfCancelled {
-			return errors.New(one.Use.String())
-		}
-	}
-	return nil
-}

@@ -158,8 +158,6 @@ func (o *Offer) conclude(f finding) {
 		o.Err, o.Wait = fmt.Errorf("%w or may have been, and the nodes do not show how: %w", ErrUsed, f.err), reviewAfter
 	case !f.Final:
 		o.Err, o.Wait = fmt.Errorf("%w, %w", cause, errNotFinal), 3*recheckEvery
-	case f.State == HalfCancelled:
-		o.Err = fmt.Errorf("%w on Ashgrove: %w", ErrUsed, checkWhollyCancelled(f.claim))
 	case !o.isPaid():
 		o.Err = cause
 	case f.isForged:

@@ -74,10 +74,6 @@ const (
 	Paid      State = "paid"
 	Cancelled State = "cancelled"
 	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
-
-	// HalfCancelled is a treasury's text that only Ashgrove has cancelled. No deposit can pay it. The ledgers cannot tell whether
-	// its gateway had already signed an instant payment, which only another Cancel would stop. It is never final.
-	HalfCancelled State = "half_cancelled"
 )
 
 // Use says what has become of one reference.
@@ -114,8 +110,6 @@ func (u Use) String() string {
 		return fmt.Sprintf("%s has already paid %s to %s without crossing the bridge, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
 	case p != nil:
 		return fmt.Sprintf("%s has already paid %s to %s, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
-	case u.State == HalfCancelled:
-		return fmt.Sprintf("no deposit can use %s, but an instant payment still may; cancel it again to stop that", u.Reference)
 	case u.State == Expired:
 		return fmt.Sprintf("%s has expired, and the ledger no longer says whether it was paid", u.Reference)
 	}
@@ -130,7 +124,7 @@ type Uses struct {
 }
 
 // LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid. A deposit's text is also Paid if a gateway has paid it instantly.
+// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly.
 func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	if err := validateReferences(direction, references); err != nil {
 		return Uses{}, err

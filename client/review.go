@@ -58,9 +58,7 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		}
 		j, verdicts := judgement{conditions: found}, make([]Verdict, len(orders))
 		for i, order := range orders {
-			if err := checkWhollyCancelled(uses[i]); err != nil {
-				verdicts[i] = Verdict{Obstacle: InvalidReference, Err: err}
-			} else if uses[i].isUsed() {
+			if uses[i].isUsed() {
 				verdicts[i] = usedVerdict(uses[i].Use)
 			} else if obstacle, err := j.checkAlone(order); err != nil {
 				verdicts[i] = Verdict{Obstacle: obstacle, Err: reasonOf(err)}

@@ -208,11 +208,9 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *view, ours []comm
 	for i, one := range used {
 		used[i].Conflict = one.Conflict || one.Payment != nil && one.Payment.Instant
 	}
-	switch cause, half := (&UsedError{usesOf(used)}), checkWhollyCancelled(used...); {
+	switch cause := (&UsedError{usesOf(used)}); {
 	case err != nil:
 		return Sent{}, err
-	case half != nil:
-		return Sent{}, doubted(at.refuse("%w", half), at.behind)
 	case !areFinal(used) && at.behind != nil:
 		return Sent{}, fmt.Errorf("%s, but a reorg may have undone that: %w", cause.Error(), at.behind)
 	case !areFinal(used):

@@ -26,7 +26,7 @@ type Request struct {
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
 	Speed     Speed              `json:"speed,omitempty" enum:"standard,instant"`
-	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 24,000 gas.
+	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 24,000 gas. An instant payment cannot have one.
 	LedgerReference string `json:"ledger_reference,omitempty"`
 
 	// Order is signed by a customer, whose money moves. The gateway pays its gas and its fee.

@@ -114,7 +114,7 @@ func describeUses(d protocol.Deployment, found client.Uses) string {
 	var text strings.Builder
 	for _, use := range found.Uses {
 		fmt.Fprintf(&text, "%-9s  %s", use.State, use)
-		if use.State != client.Unused && use.State != client.HalfCancelled && !use.Final {
+		if use.State != client.Unused && !use.Final {
 			text.WriteString(" (not final yet)")
 		}
 		text.WriteString("\n")

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestARowWhoseRequestReachesItsGatewayLate
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A row that waited in a frozen gateway's socket was paid after another account had paid it
 
@@ -13,3 +13,5 @@ It rests on the caller's clock, so one that is fast hides a delay of that length
 **Test.** It fails without the fix, and the original case now passes.
 
 **Cost.** The rows of a machine whose clock is over 5 s slow each wait for such a search.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The gateway's search is deleted, so no row waits for one.

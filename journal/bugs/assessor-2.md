@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # On a busy bridge with distant nodes, a row that had waited was never sent, and held up other payments
 
@@ -13,3 +13,5 @@ Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
 
 **Cost.** A row that needs a search goes in a later batch. It is judged every 2 s meanwhile, so with nodes 250 ms away other deposits were sealed after 2 to 6.5 s, in place of 2.
 A payment by another account between the search's last look and the batch is missed.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The gateway's search is deleted, so no row waits for one.

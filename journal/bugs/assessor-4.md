@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A payout row held up instant payments for 10 s while Ashgrove's logs were slow
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
 **Test.** It is that bug's. In the original case, instant payments now take 2 s throughout.
 
 **Cost.** No more.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The gateway's search is deleted, so no row waits for one.

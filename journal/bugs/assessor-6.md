@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run InARecentBlock
+Test: go test ./internal/tools/payroll -run TestARowThatAGatewayOnceFoundPaidElsewhere
 
 # `paid_elsewhere` said that another account had paid a row, on a transfer that a reorg then dropped
 
@@ -17,3 +17,5 @@ A second reading agrees, narrowly. The code's name still says "paid", and to sta
 **Test.** It fails without the fix, on the message. After the reorg, the other account's run pays the row once.
 
 **Cost.** None.
+
+**Since then.** That fix only changed the words. The search and the reason are deleted: see [open-19](open-19.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run WithdrawsWhatWaits
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A run that stopped for another payer called that payer's row `failed`
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run WithdrawsWhatWaits
 **Test.** It fails without the fix.
 
 **Cost.** Results have one more kind of line.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. No run stops for another payer any more. A stored line `other_payer` is still obeyed.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run NewPayersToFinish
+Test: go test ./internal/tools/payroll -run TestAStoppedRunThatTookOver
 
 # A row that was taken from a gateway was refused to both payers
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run NewPayersToFinish
 **Test.** It fails without the fix.
 
 **Cost.** That includes rows that a killed run was only about to send.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. That stays true, so this fix is deleted.

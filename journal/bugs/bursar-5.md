@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run BehindANonceGap; go test ./internal/tools/payroll -run ThoughNoNodeShowsIt
+Test: go test ./internal/tools/payroll -run ThoughNoNodeShowsIt
 
 # Without the first payer's results, a new payer paid a row whose batch its own node listed
 
@@ -12,3 +12,5 @@ Test: go test ./client -run BehindANonceGap; go test ./internal/tools/payroll -r
 **Test.** They fail without the fix.
 
 **Cost.** One more request for each earlier payer and ledger, of 5 s at most. A stuck transaction of that account keeps its rows refused until it runs, or they are cancelled.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The flag and the look at the mempool are deleted.

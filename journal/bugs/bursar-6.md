@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run GatewaysLastMonth
+Test: go test ./internal/tools/payroll -run TestANewPayerWhoseNodesLag
 
 # Through a node that lagged, a key paid a month that a gateway had just paid
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run GatewaysLastMonth
 **Test.** It fails without the fix.
 
 **Cost.** Those runs start up to a block later.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Nodes that lag do not show that yet, so the run is refused, and the wait is deleted.

@@ -12,3 +12,5 @@ Test: go test ./cmd/trestle -run TestATableIsNotTakenForAListOfReferences
 **Test.** It fails without the fix, and the original case now passes.
 
 **Cost.** A reference such as `order,17` needs quotation marks in the list, as a spreadsheet gives it.
+
+**Since then.** The lines that this left alone were still cancelled as texts. [Every line with a separator is now refused](open-7.md).

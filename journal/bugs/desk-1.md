@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A copy of old results made their `failed` look new, and the row was paid twice
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
 **Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** Results have a new last column.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Neither results nor the user's word free a row any more, so this fix is deleted.

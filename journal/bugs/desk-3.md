@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestARowThatItsFirstPayerTookBack
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A payroll that went back to its first payer was paid by both
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestARowThatItsFirstPayerTookBack
 **Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** None.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Neither results nor the user's word free a row any more, so this fix is deleted.

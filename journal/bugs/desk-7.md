@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/dispatch -run TestATreasurysCancellation
+Test: go test ./internal/services/gateway/intake ./internal/services/gateway/dispatch -run 'InstantPaymentWithAText'
 
 # An instant payment was made after `cancel` had called its reference `cancelled`
 
@@ -15,3 +15,5 @@ An SDK client without Brindle's transport asks the API, and does not confirm a t
 
 **Cost.** A second transaction and wait for a treasury, which then cannot burn under that text either.
 Another account's `cancel` is late while it has a transaction stuck on Brindle, and says so.
+
+**Since then.** [An instant payment can no longer have a text](open-2.md), so this fix is deleted. For a batch from before the upgrade, see [open-2b](open-2b.md).

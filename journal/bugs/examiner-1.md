@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A row that had waited was never sent through a provider that serves ten blocks of logs at a time
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestASlowSearchForARow
 **Test.** It is that bug's. The original case gives up 47 s after the row is allowed, while the search still runs. With more patience, the row had succeeded within 70 s.
 
 **Cost.** Other rows that need a search wait for the one that is running.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The gateway's search is deleted, so no row waits for one.

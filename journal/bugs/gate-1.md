@@ -13,3 +13,5 @@ That step took 2.1 s for a full queue of 240,000, on each database. Two that an 
 **Cost.** An instant payment with a `ledger_reference` waits while Ashgrove cannot be read.
 
 The tests fail without the fix, and the case that first showed it now passes, as does the same with a payroll. Gateways of 530cbd75 were killed with 11 payments in various states, on SQLite and on PostgreSQL, and all ended right after the upgrade.
+
+**Since then.** A look could not see a payment that was in no block, and the two still raced. [An instant payment can no longer have a text](open-2.md), so the look now only finds what earlier releases paid. For a batch from before the upgrade, see [open-2b](open-2b.md).

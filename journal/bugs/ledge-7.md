@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury ./internal/services/api -run TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury
+Test: go test ./internal/services/gateway/treasury ./internal/services/api -run TestACancelledTextStaysCancelled
 
 # A text that was cancelled for good showed as `unused` once its account sent a first linked batch on Brindle
 
@@ -19,3 +19,5 @@ A second reading accepts that as a limit, but not as a proof that nothing can be
 **Test.** Both fail without the fix. The tests of [slip-2](slip-2.md) in Go and the SDK now expect the new state in place of `unused`. The SDK's, in `TestTheSDKPaysOnceByAnyPairOfWays`, fails without the fix too.
 
 **Cost.** One more state for callers, and no more requests. Such a text still reads `cancelled` first and `half_cancelled` later.
+
+**Since then.** [An instant payment can no longer have a text](open-2.md), so the state is deleted: see [open-20](open-20.md).

@@ -1,5 +1,5 @@
-Status: limit
-Test: go test ./client -run Pending
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestAnotherPayerTakesTheNextMonth
 
 # A lost key's transaction behind a missing nonce keeps a payroll's new rows refused
 
@@ -12,3 +12,5 @@ It lasts while the nodes keep the transaction, which the lab's do for ever.
 **Way out.** Rows that the earlier payer never had are paid from a file of another name, as the same run showed. The message and the manual now say so.
 
 A second reading agrees that it is a limit.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. The mempool is no longer read, and a file with only new references needs no earlier payer.

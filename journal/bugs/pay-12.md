@@ -12,3 +12,5 @@ Test: go test ./transfer -run TestReferencesFollowTheSharedVectors
 **Test.** It fails with the fix undone. The original case passes on the real programs.
 
 **Cost.** Such a reference is refused unless it is paid. An emoji with and without its selector is still two references, since keyboards write both.
+
+**Since then.** For a spelling that a direct caller of the contracts has paid, see [open-8b](open-8b.md).

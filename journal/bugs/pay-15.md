@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestAStoppedRunThatTookOver
 **Test.** It fails with the fix undone. The original case passes on the real programs.
 
 **Cost.** None.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. A cancellation stays true, so a stopped run needs no record of its leave.

@@ -15,3 +15,5 @@ The test fails without the fix, and the case that first showed it now passes.
 
 **The SDK** paid it again too. It now looks a deposit's text up on Brindle, at the cost of a round trip, and throws a `ConflictError`. For a client with no transport for Brindle, see [sdk-instant](sdk-instant.md).
 Its test, which fails without that: `go test -C lab ./e2e -run 'TestTheSDKPaysOnceByAnyPairOfWays/instant'`.
+
+**Since then.** A look could not see a payment that was in no block, and the two still raced. [An instant payment can no longer have a text](open-2.md), so the look now only finds what earlier releases paid. For a batch from before the upgrade, see [open-2b](open-2b.md).

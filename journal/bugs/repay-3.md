@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # `--earlier-payer-stopped` believed an old `failed`
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
 **Test.** It fails with the fix undone. The original case passes on the real programs.
 
 **Cost.** None.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Neither results nor the user's word free a row any more, so this fix is deleted.

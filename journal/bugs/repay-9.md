@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TestAnotherPayerIsFoundBehind
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # The column `payer` hid a payer who had stood in
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TestAnotherPayerIsFoundBehind
 **Test.** It fails with the fix undone. The test has the case. The original passes on the real programs.
 
 **Cost.** The search.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. So nobody stands in without changing the column, and the search is deleted. See [open-1b](open-1b.md).

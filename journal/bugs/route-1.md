@@ -1,5 +1,5 @@
-Status: limit
-Test: go test ./internal/services/gateway/intake -run TestAKeyThatAFastClockHasStampedNamesTheCause
+Status: fixed
+Test: go test ./internal/services/gateway/intake -run TestARefusalIsFinal
 
 # A refusal that a fast clock had stamped held its key up, and did not say why
 
@@ -17,3 +17,5 @@ If the gateway cut the stamp down to its own time, it would pay every held attem
 A second reading agrees.
 
 **Cost.** None.
+
+**Since then.** [A refusal is final for its key](open-5.md), and no clock is read.

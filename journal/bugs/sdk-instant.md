@@ -16,3 +16,5 @@ Both the SDK and the Go client also took a stale node's "unused" for an answer. 
 
 **Cost.** A request to the API, and 1 of its `node_rate`, for 50 unused texts of a sender. A client with neither an API nor Brindle's transport can deposit only under numbers.
 No client can see an instant payment that is in no block yet.
+
+**Since then.** A look could not see a payment that was in no block, and the two still raced. [An instant payment can no longer have a text](open-2.md), so the look now only finds what earlier releases paid. For a batch from before the upgrade, see [open-2b](open-2b.md).

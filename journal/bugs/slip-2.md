@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/dispatch -run TestATreasurysTextThatOnlyAshgrove
+Test: go test ./internal/services/gateway/intake ./internal/services/gateway/dispatch -run 'InstantPaymentWithAText'
 
 # Look-ups called a treasury's text `cancelled` while Brindle could still pay it
 
@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestATreasurysTextThatOn
 **Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** A look at Brindle for a deposit's text that is cancelled.
+
+**Since then.** [An instant payment can no longer have a text](open-2.md), so this fix is deleted. For a batch from before the upgrade, see [open-2b](open-2b.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/dispatch ./internal/tools/payroll -run OnlyAshgroveHasCancelled
+Test: go test ./internal/services/gateway/dispatch -run TestATextThatWasPaidInstantly
 
 # Some calls still said `cancelled` of a treasury's text that Brindle could pay
 
@@ -13,3 +13,5 @@ A text that was paid instantly is reported as paid, and one that still may be is
 **Test.** It fails without the fix.
 
 **Cost.** A look at Brindle for a deposit's text that is cancelled. A text that an account cancelled before it became a treasury must be cancelled again.
+
+**Since then.** [An instant payment can no longer have a text](open-2.md), so a cancelled text is either cancelled or was paid instantly before. The calls still ask Brindle which.

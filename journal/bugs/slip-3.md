@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/dispatch -run TestACancellationStopsAnAccountsFirstInstantPayment
+Test: go test ./internal/services/gateway/intake ./internal/services/gateway/dispatch -run 'InstantPaymentWithAText'
 
 # `cancel` did not stop a gateway's very first batch on Brindle
 
@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestACancellationStopsAn
 **Test.** It now plays the case with a gateway, and fails without the fix. The case on the real programs has not been run again.
 
 **Cost.** A treasury's first such payment waits for one more block.
+
+**Since then.** [An instant payment can no longer have a text](open-2.md), so this fix is deleted. For a batch from before the upgrade, see [open-2b](open-2b.md).

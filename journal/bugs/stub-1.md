@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run DuringTheQuestion
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A payroll missed an earlier payer's transaction that was sent during its question
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run DuringTheQuestion
 **Test.** It fails without the fix.
 
 **Cost.** A few more requests for each earlier payer.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Neither results nor the user's word free a row any more, so this fix is deleted.

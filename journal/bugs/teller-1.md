@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run NewPayerWaits
+Test: go test ./internal/tools/payroll -run TestANewPayerWhoseNodesLag
 
 # Through a node that lagged, a new payer paid a row that the last one had sent
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run NewPayerWaits
 **Test.** It fails without the fix.
 
 **Cost.** Such a run starts up to a block later, or 40 s on a ledger that makes no empty blocks. Like `max_head_age`, it relies on the machine's clock.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Nodes that lag do not show that yet, so the run is refused, and the wait is deleted.

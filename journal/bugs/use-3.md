@@ -14,3 +14,5 @@ Test: go test ./client/payments && make test-sdk-errors
 **Cost.** Such a call must be made again.
 
 **What it left** is fixed in [use-3b](use-3b.md).
+
+**Since then.** `reference_in_use` and `limit_exceeded` are [final for their key](open-5.md), so the clients no longer doubt them.

@@ -17,3 +17,5 @@ A caller without a valid API key or scope may store nothing, so a 401 or `forbid
 **Test.** It fails without the fix, for one payment and for a batch.
 
 **Cost.** A row for each refused key, and one more look-up for each payment, in the same round trip.
+
+**Since then.** What it called unfixable held only while a refused key could be tried again. [A refusal is now final](open-5.md), and the header is deleted.

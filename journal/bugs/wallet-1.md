@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run TookBackOnAnotherMachine
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # A payroll that went back to its first payer on another machine could be paid by both
 
@@ -12,3 +12,5 @@ Test: go test ./internal/tools/payroll -run TookBackOnAnotherMachine
 **Test.** It fails without the fix.
 
 **Cost.** A run with `--earlier-payer` always asks the nodes about that account. A resumed one is refused while that account has any transaction pending, as the first run is.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. Neither results nor the user's word free a row any more, so this fix is deleted.

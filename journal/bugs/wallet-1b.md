@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/tools/payroll -run TestARowThatWaitsInAnotherMachinesMempoolIsPaidOnce
+Status: fixed
+Test: go test ./internal/tools/payroll -run 'TestARowThatWaitsInAnotherMachinesMempool|TestARowPassesToAnotherPayer'
 
 # Two payers can pay a row that waits on another machine
 
@@ -33,3 +33,5 @@ A gateway's search takes up to 14 headers of each ledger, and their transfers' l
 **Until then.** Give a payroll a column `payer`, or keep its latest results with it.
 
 A second reading finds that the proof holds for what a payer can do. It does not cover the bounds of the gateway's search, beyond which a row is sent without a word that nobody looked.
+
+**Since then.** [A file now names its payer](open-1.md), and a row passes to another only after a final cancellation. That closes the race, and the searches above are deleted. The proof held only for a file without that column. For a copy with a changed column, see [open-1b](open-1b.md).

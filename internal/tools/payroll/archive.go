@@ -49,7 +49,6 @@ func (r *Run) begin(ctx context.Context) error {
 	if err := r.archive(r.Archive, r.results()); err != nil {
 		return refuseArchive(err)
 	}
-	r.begun = r.nextStamp()
 	return nil
 }
 

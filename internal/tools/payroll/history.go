@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -28,8 +26,6 @@ type history struct {
 	removed []*Row
 	// departed has the lines of the file's own results that record a departure, and that no row of the file carries on.
 	departed []*Row
-	// latest is the time of the newest line that has one.
-	latest time.Time
 }
 
 // record is what is known of one payer.
@@ -41,41 +37,17 @@ type record struct {
 	rows map[*Row]trace
 }
 
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
-}
-
 // trace is what a payer's runs show of a row's reference.
 type trace struct {
 	isResumed bool   // the file's own results have it as pending, with the row's recipient and amount
 	request   string // the ID of a gateway's payment of the row
-
-	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
-	failedAs, openAs string    // the gateway's payments that they name
-}
-
-// hasFailed reports whether the file's own results call the row failed, and no other run can have tried it since.
-func (t trace) hasFailed() bool {
-	return t.failedAt.After(t.openAt) && (t.openAs == "" || t.openAs == t.failedAs)
 }
 
 // origin is a results file.
 type origin struct {
-	path              string
-	modified          time.Time
-	isOwn, isArchived bool
-	isDepartures      bool // it is in the archive's folder of those
-}
-
-// openAt returns when a line had its row on its way, or zero if it did not. For a line that does not say, the file's time is late enough.
-func (o origin) openAt(old *Row) time.Time {
-	if old.Result != Pending && old.Result != removed {
-		return time.Time{}
-	}
-	return cmp.Or(old.written, o.modified)
+	path         string
+	isOwn        bool
+	isDepartures bool // it is in the archive's folder of those
 }
 
 type payment struct {
@@ -110,18 +82,12 @@ func (r *Run) readHistory() (*history, error) {
 		return nil, refuse("%w", err)
 	}
 	for _, path := range paths {
-		from := origin{path: path, isArchived: filepath.Dir(path) == filepath.Clean(r.Archive), isDepartures: filepath.Dir(path) == r.departuresFolder()}
+		from := origin{path: path, isDepartures: filepath.Dir(path) == r.departuresFolder()}
 		from.isOwn = strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
-		info, err := os.Stat(path)
-		if err == nil {
-			from.modified = info.ModTime()
-			err = reader.add(from)
-		}
-		if err != nil {
+		if err := reader.add(from); err != nil {
 			return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 		}
 	}
-	r.written = later(r.written, reader.latest)
 	return reader.history, nil
 }
 
@@ -172,7 +138,7 @@ func (h historyReader) add(from origin) error {
 		if row == nil {
 			return
 		}
-		h.latest, sharesReference = later(h.latest, later(old.written, from.openAt(&old))), true
+		sharesReference = true
 		if isOwn || isShared {
 			isThisPayroll = true
 			h.noteLine(row, &old, from)
@@ -211,14 +177,6 @@ func (h *history) noteLine(row, old *Row, from origin) {
 		known.isResumed = known.isResumed || from.isOwn && old.Result == Pending
 		if known.request == "" || from.isOwn && request != "" {
 			known.request = request
-		}
-	}
-	if from.isOwn && old.Result == Failed {
-		known.failedAt, known.failedAs = old.written, request
-	} else if at := from.openAt(old); !at.IsZero() {
-		known.openAt = later(known.openAt, at)
-		if !from.isArchived {
-			known.openAs = cmp.Or(request, known.openAs)
 		}
 	}
 	theirs.rows[row] = known

@@ -75,6 +75,18 @@ func TestARowPassesToAnotherPayerOnlyOnceTheLedgerHasCancelledIt(t *testing.T) {
 	})
 }
 
+func TestAStoppedRunThatTookOverFromAnotherPayerCarriesOn(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\nBEN,6,b\n"
+		o.pay("ANA,5,a\n")
+		o.cancelAs(clerk, protocol.Deposits, "b")
+		o.takeOver(gatewaytest.Treasury)
+		must.NoError(o.t, must.Get(o.plan(rows)).begin(o.ctx)) // The run is killed before it sends.
+		o.pay(rows)
+		o.expectSent(2)
+	})
+}
+
 func TestAnEarlierPayerMustCancelInTheDirectionThatItUsed(t *testing.T) {
 	inOffice(t, func(o *office) {
 		const rows = "ANA,5,a\nBEN,6,b\n"

@@ -49,9 +49,6 @@ type Run struct {
 	AsOf transfer.AsOf
 
 	earlier []Payer
-	// written is the latest time in any results that the run has read or written. Its next are later, even if the clock has gone back.
-	written time.Time
-	begun   string // the stamp from when it was put on record
 	// removed has the rows that the file no longer has, and that may still be paid.
 	removed []*Row
 	// departed has those that it no longer has, and that once left a payer.
@@ -115,7 +112,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	}
 	pending := those(r.Rows, isPending)
 	for row, known := range past.of(r.Payer).rows {
-		row.request, row.mayBeSent = known.request, !known.hasFailed()
+		row.request, row.mayBeSent = known.request, true
 	}
 	problems, err := r.doubts(ctx, past, pending)
 	if err != nil {

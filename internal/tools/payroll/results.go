@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -48,25 +47,11 @@ func (r *Run) trySave() {
 	}
 }
 
-func (r *Run) nextStamp() string {
-	r.written = later(time.Now(), r.written.Add(time.Microsecond))
-	return r.written.UTC().Format(stampLayout)
-}
-
 // results is the text of the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
-// SECURITY: a line that a later run can outdate says when it was written, since a file's own time changes when it is copied.
 func (r *Run) results() []byte {
-	stamp := r.nextStamp()
 	lines := newResultLines()
 	for _, row := range r.Rows {
-		var tx, id, written string
-		switch row.Result {
-		case Pending:
-			written = stamp
-		case Failed: // This run does not look at it again, so it cannot speak for any that has begun since.
-			written = r.begun
-		default:
-		}
+		var tx, id string
 		if row.Tx != (common.Hash{}) {
 			tx = row.Tx.Hex()
 		}
@@ -74,13 +59,13 @@ func (r *Run) results() []byte {
 			id = row.Transfer.String()
 		}
 		lines.add(row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
-			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail), written)
+			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail))
 	}
 	for _, row := range r.removed {
-		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
+		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
 	}
 	for _, payer := range r.earlier {
-		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
+		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()
@@ -95,7 +80,7 @@ type resultLines struct {
 func newResultLines() *resultLines {
 	l := &resultLines{}
 	l.writer = sheet.NewWriter(&l.text)
-	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final"})
+	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "left", "final"})
 	return l
 }
 
@@ -108,7 +93,7 @@ func (l *resultLines) addDepartures(rows []*Row) {
 	for _, row := range rows {
 		if d := row.left; d.isKnown() {
 			l.add(d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
-				"", "", amountDetail+row.Amount.String(), "")
+				"", "", amountDetail+row.Amount.String())
 		}
 	}
 }
@@ -131,7 +116,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 	} else if err != nil {
 		return nil
 	}
-	result, detail, written := table.Optional("result"), table.Optional("detail"), table.Optional("written")
+	result, detail := table.Optional("result"), table.Optional("detail")
 	left, final := table.Optional("left"), table.Optional("final")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
@@ -143,7 +128,6 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 			continue
 		}
 		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
-		row.written, _ = time.Parse(stampLayout, line.Cell(written))
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
 			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))

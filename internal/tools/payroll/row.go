@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -57,14 +56,13 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
-	run            *Options  // nil in a line of results
-	spelling       string    // the reference as the file has it
-	named          *Payer    // by the file
-	large          *pair     // its amount and the next cell, if on some bridge they could be one amount
-	written        time.Time // of a line of results, if it says
-	request        string    // the ID of a gateway's payment that had its reference before this run
-	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
-	isPaidOpposite bool      // the payer has made this very payment in the other direction
+	run            *Options // nil in a line of results
+	spelling       string   // the reference as the file has it
+	named          *Payer   // by the file
+	large          *pair    // its amount and the next cell, if on some bridge they could be one amount
+	request        string   // the ID of a gateway's payment that had its reference before this run
+	mayBeSent      bool     // a transaction, or a request that got no answer, may carry it
+	isPaidOpposite bool     // the payer has made this very payment in the other direction
 
 	left            departure
 	landmarks       []landmark         // all that earlier runs gave it, on whichever deployment

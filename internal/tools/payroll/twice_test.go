@@ -16,13 +16,6 @@ import (
 
 func (o *office) moveToAnotherFolder() { o.Path = filepath.Join(o.t.TempDir(), "copy.csv") }
 
-// copyToAnotherFolder takes the results along, which gives them a new file time.
-func (o *office) copyToAnotherFolder() {
-	results, info := must.Get(os.ReadFile(ResultsPath(o.Path))), must.Get(os.Stat(ResultsPath(o.Path)))
-	o.moveToAnotherFolder()
-	must.NoError(o.t, os.Chtimes(written(o.t, ResultsPath(o.Path), string(results)), time.Time{}, info.ModTime().Add(time.Hour)))
-}
-
 func TestACopyWithoutItsResultsIsRefusedThoughTheLedgerShowsNothing(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()

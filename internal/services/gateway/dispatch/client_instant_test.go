@@ -5,21 +5,38 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
+// sealInstant leaves an instant payment with a text in the treasury's first batch, as 47ddc915 may have.
+func (w *world) sealInstant(text string) []store.ID {
+	ids := w.accept(invoice(payments.Instant, text))
+	member := store.Member{Seq: 1, Tag: ids[0].Tag(), Tail: ids[0].Tail(), Sender: company.Address(), Recipient: shop, Amount: dollar, Ref: client.Text(text).Ref()}
+	batch := store.Batch{Route: store.Instant, Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}}
+	must.Get(must.Get(w.db.Lease(w.Context(), "old", time.Second)).Seal(w.Context(), []store.Batch{batch}, nil))
+	return ids
+}
+
+func TestAStoredInstantPaymentWithATextIsMadeOnlyIfItWasInABatch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sealed, queued := w.sealInstant("a"), w.accept(invoice(payments.Instant, "b"))
+		w.start("a")
+		w.succeed(sealed...)
+		w.await(time.Minute, payments.Failed, "invalid_reference", queued...)
+		w.succeed(w.accept(invoice(payments.Standard, "b"))...)
+		w.expectSent(protocol.Deposits, 1)
+	})
+}
+
 func TestAnOldBlockOfBrindleDoesNotShowThatATreasurysTextIsUnpaid(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.sealInstant("a")
 		leader := w.start("a")
-		w.succeed(w.accept(invoice(payments.Instant, "a"))...)
+		w.succeed(w.accept(instant(""))...)
 		leader.kill()
 		w.Halt(protocol.Brindle, true)
 		time.Sleep(time.Minute)
@@ -33,8 +50,9 @@ func TestAnOldBlockOfBrindleDoesNotShowThatATreasurysTextIsUnpaid(t *testing.T) 
 
 func TestATextThatWasPaidInstantlyIsNeitherUnusedNorCancelled(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.sealInstant("a")
 		leader := w.start("a")
-		w.succeed(w.accept(invoice(payments.Instant, "a"), payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
+		w.succeed(w.accept(payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
 		leader.kill()
 		c, _ := w.Connect()
 		defer c.Close()
@@ -45,78 +63,8 @@ func TestATextThatWasPaidInstantlyIsNeitherUnusedNorCancelled(t *testing.T) {
 		if got := must.Get(c.Cancel(w.Context(), company, protocol.Deposits, texts...)).Uses; got[0].State != client.Paid || !got[0].Final || got[1].State != client.Cancelled {
 			w.Errorf("a cancellation gives %v", got)
 		}
-	})
-}
-
-func TestATreasurysCancellationStopsAnInstantPaymentThatIsOnItsWay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		leader := w.start("a")
-		w.succeed(w.accept(instant(""))...)
-		leader.kill()
-		c, _ := w.Connect()
-		defer c.Close()
-		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, client.Text("a")))
-		if got := must.Get(c.LookUp(w.Context(), protocol.Payouts, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Cancelled || !got.Final {
-			w.Errorf("on Brindle, %s", got)
-		}
-	})
-}
-
-func (w *world) cancelOnAshgroveAlone(after payments.Request) {
-	leader := w.start("a")
-	w.succeed(w.accept(after)...)
-	leader.kill()
-	var record common.Address
-	w.With(func(ledgers *audittest.World) { record = ledgers.Status(protocol.Ashgrove).Contracts.References })
-	w.Submit(protocol.Ashgrove, evmtest.Tx{From: company.Address(), To: record, Data: bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{})})
-	time.Sleep(time.Minute)
-}
-
-func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testing.T) {
-	inWorld(t, func(w *world) {
-		c, _ := w.Connect()
-		defer c.Close()
-		order := client.Deposit(shop, dollar, "a")
-		signed := must.Get(c.Authorize(w.Context(), company, order, time.Hour))
-		w.cancelOnAshgroveAlone(instant(""))
-		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.HalfCancelled || got.Final {
-			w.Errorf("a look-up says that %s", got)
-		}
-		_, sending := c.Send(w.Context(), company, order)
-		_, signing := c.Authorize(w.Context(), company, order, time.Hour)
-		batching := c.SubmitBatch(w.Context(), company, []client.Authorization{signed})[0].Err
-		for i, err := range []error{sending, signing, batching} {
-			if !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUsed) {
-				w.Errorf("call %d gives %v", i, err)
-			}
-		}
-		if err := must.Get(c.Review(w.Context(), company.Address(), []client.Order{order})).Verdicts[0].Err; err == nil || errors.Is(err, client.ErrUsed) {
-			w.Errorf("a review gives %v", err)
-		}
-	})
-}
-
-func TestATextThatWasPaidInstantlyAndCancelledOnAshgroveIsCalledPaid(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.cancelOnAshgroveAlone(invoice(payments.Instant, "a"))
-		c, _ := w.Connect()
-		defer c.Close()
 		if _, err := c.Authorize(w.Context(), company, client.Deposit(shop, dollar, "a"), time.Hour); !errors.Is(err, client.ErrConflict) {
-			w.Errorf("it gives %v", err)
+			w.Errorf("signing gives %v", err)
 		}
-	})
-}
-
-func TestACancellationStopsAnAccountsFirstInstantPayment(t *testing.T) {
-	inWorld(t, func(w *world) {
-		c, _ := w.Connect()
-		defer c.Close()
-		leader := w.start("a")
-		leader.RefuseTransactions(true)
-		ids := w.accept(invoice(payments.Instant, "a"))
-		time.Sleep(2 * time.Second)
-		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, client.Text("a")))
-		leader.RefuseTransactions(false)
-		w.await(2*time.Minute, payments.Failed, "reference_used", ids...)
 	})
 }

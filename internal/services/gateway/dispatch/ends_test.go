@@ -171,26 +171,28 @@ func (w *world) forget() { must.NoError(w, w.db.Prune(w.Context(), -time.Hour)) 
 
 func TestALedgerReferencePaysOneDepositAtEitherSpeedAfterTheRetention(t *testing.T) {
 	inWorld(t, func(w *world) {
+		old := w.sealInstant("a")
 		w.start("a")
 		payout := payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "c"}
-		w.succeed(w.accept(invoice(payments.Instant, "a"), invoice(payments.Standard, "b"), payout)...)
+		w.succeed(append(old, w.accept(payout)...)...)
 		w.forget()
-		ids := w.accept(invoice(payments.Standard, "a"), invoice(payments.Instant, "b"), invoice(payments.Standard, "c"))
-		w.await(time.Minute, payments.Failed, "reference_used", ids[:2]...)
-		w.succeed(ids[2])
+		ids := w.accept(invoice(payments.Standard, "a"), invoice(payments.Standard, "c"))
+		w.await(time.Minute, payments.Failed, "reference_used", ids[0])
+		w.succeed(ids[1])
 	})
 }
 
 func TestALedgerReferenceWhoseLogsAreGoneHoldsUpNoOther(t *testing.T) {
 	inWorld(t, func(w *world) {
+		old := w.sealInstant("a")
 		w.start("a")
-		block := w.succeed(w.accept(invoice(payments.Instant, "a"))...).Source.Block
+		block := w.succeed(old...).Source.Block
 		time.Sleep(20 * time.Second)
 		w.forget()
 		w.With(func(world *audittest.World) {
 			world.Brindle.Hide = func(log types.Log) bool { return log.BlockNumber == block }
 		})
-		ids := w.accept(invoice(payments.Instant, "a"), invoice(payments.Instant, "b"))
+		ids := w.accept(invoice(payments.Instant, "a"), instant(""))
 		w.succeed(ids[1])
 		w.await(0, payments.Queued, "reference_used", ids[0])
 		w.With(func(world *audittest.World) { world.Brindle.Hide = nil })
@@ -213,8 +215,9 @@ func TestARefundThatIsOwedIsOwedToItsSender(t *testing.T) {
 
 func TestAClientDoesNotDepositATextThatWasPaidInstantly(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.sealInstant("a")
 		leader := w.start("a")
-		w.succeed(w.accept(invoice(payments.Instant, "a"), payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
+		w.succeed(w.accept(payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
 		leader.kill()
 		c, _ := w.Connect()
 		defer c.Close()
@@ -223,20 +226,5 @@ func TestAClientDoesNotDepositATextThatWasPaidInstantly(t *testing.T) {
 		}
 		must.Get(c.Send(w.Context(), company, client.Deposit(shop, dollar, "b")))
 		w.expectSent(protocol.Deposits, 1)
-	})
-}
-
-func TestOnlyInstantPaymentsWithLedgerReferencesWaitForAshgrove(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.Halt(protocol.Ashgrove, true)
-		time.Sleep(2 * time.Minute)
-		ids := w.accept(invoice(payments.Instant, "a"), instant(""))
-		w.start("a")
-		w.await(15*time.Second, payments.Queued, "ledger_unreachable", ids[0])
-		if time.Sleep(5 * time.Second); w.get(ids[1]).Status == payments.Queued {
-			w.Errorf("the other is %+v", w.get(ids[1]).Progress)
-		}
-		w.Halt(protocol.Ashgrove, false)
-		w.succeed(ids...)
 	})
 }

@@ -148,6 +148,8 @@ func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refus
 	switch err := client.CheckRecipient(s.Deployment, r.Recipient); {
 	case err != nil:
 		return invalid("recipient", "%v", err)
+	case r.Speed == payments.Instant && r.LedgerReference != "": // SECURITY: Brindle would record the text, and Ashgrove could pay it again.
+		return invalid("ledger_reference", "an instant payment cannot have one: leave it out, since the idempotency key pays once for ever, or use the standard speed")
 	case r.Speed == payments.Instant && s.Float == 0:
 		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
 	case r.Speed == payments.Instant && r.Amount > s.Float: // It would wait for ever, and so would all behind it.

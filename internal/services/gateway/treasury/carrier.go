@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,11 +32,10 @@ const (
 const CannotSend = "cannot_send"
 
 var (
-	forFloat     = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
-	forChain     = payments.Reason{Code: "ledger_busy", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
-	forFirstLink = payments.Reason{Code: store.LedgerBusy, Message: "The treasury's first transaction on Brindle is waiting for a block."}
-	forOwnBatch  = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
-	forSending   = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
+	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forChain    = payments.Reason{Code: "ledger_busy", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
+	forOwnBatch = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
+	forSending  = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
 )
 
 // carrier is the dispatch.Carrier of one ledger.
@@ -46,7 +44,6 @@ type carrier struct {
 	side      protocol.Side
 	chain     *client.Chain
 	isStalled atomic.Bool
-	hasLinked bool // whether the ledger has shown any link of the treasury
 	// repairedAt is the block of the last repair whose orphans have been ended.
 	repairedAt atomic.Uint64
 	// held has the Seqs of the payments that release keeps from their queue.
@@ -66,11 +63,6 @@ func (c *carrier) Routes() []store.Route {
 
 // Plan implements dispatch.Carrier.
 func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
-	if route == store.Instant && !c.hasLinked && slices.ContainsFunc(queued, func(p store.Payment) bool { return p.Request.LedgerReference != "" }) {
-		if first, err := c.planFirstLink(ctx); !c.hasLinked {
-			return first, err
-		}
-	}
 	orders := make([]client.Order, len(queued))
 	for i, p := range queued {
 		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
@@ -113,21 +105,6 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 
 // EndPlan implements dispatch.Reserver.
 func (c *carrier) EndPlan() { c.chain.EndPlan() }
-
-// planFirstLink has an empty batch run, unless it finds that the treasury has a link.
-//
-// SECURITY: only a link tells clients that an account pays texts instantly, so that they must look them up and cancel them on Brindle too.
-func (c *carrier) planFirstLink(ctx context.Context) (dispatch.Plan, error) {
-	last, err := c.config.Client.LastLink(ctx, c.side, c.config.Key.Address())
-	switch c.hasLinked = err == nil && last.Block != 0; {
-	case c.isStalled.Load():
-		return dispatch.Plan{Waiting: forSending}, err
-	case err != nil || c.chain.End() != client.LinkHash{}:
-		return dispatch.Plan{Waiting: forFirstLink}, err
-	}
-	empty, _, err := c.EmptyBatch(ctx)
-	return dispatch.Plan{Batches: []store.Batch{empty}, Waiting: forFirstLink}, err
-}
 
 // setAside deals with a payment that cannot be sent.
 func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {

@@ -143,7 +143,7 @@ func TestALedgerReferenceIsPaidOnce(t *testing.T) {
 			p.Accept(one)
 			return one
 		}
-		same, fresh := named("same", store.Burns, dollar), named("fresh", store.Instant, dollar)
+		same, fresh := named("same", store.Burns, dollar), named("fresh", store.Burns, dollar)
 		p.Await(payments.Failed, "reference_used", named("other amount", store.Burns, 2*dollar), named("other speed", store.Instant, dollar))
 		if adopted := p.Await(payments.Succeeded, "", fresh, same); adopted.Source.Hash != sent.Tx {
 			t.Errorf("it shows the transaction %s, and not %s", adopted.Source.Hash, sent.Tx)
@@ -151,7 +151,7 @@ func TestALedgerReferenceIsPaidOnce(t *testing.T) {
 		if use := must.Get(p.Client.LookUp(t.Context(), protocol.Payouts, own, client.Text("fresh"))).Uses[0]; use.State != client.Paid {
 			t.Error(use)
 		}
-		p.ExpectHolds(shop, 3*dollar, dollar)
+		p.ExpectHolds(shop, 4*dollar, 0)
 	})
 }
 

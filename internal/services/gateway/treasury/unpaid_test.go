@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
@@ -31,7 +32,10 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 			p.Accept(one)
 			return one
 		}
-		p.Await(payments.Succeeded, "", invoice("1", store.Deposits, "standard"), invoice("2", store.Instant, "instant"), invoice("3", store.Burns, "payout"))
+		group := bindings.Group{Texts: client.Text("instant").Ref().Bytes(), Payments: protocol.AppendPayment(nil, shop, dollar)}
+		l.Submit(protocol.Brindle, evmtest.Tx{From: own, To: l.Deployment.Brindle.Bridge, Data: bridge.Minter.PackPayMany(bindings.Batch{Groups: []bindings.Group{group}})})
+		time.Sleep(3 * time.Second)
+		p.Await(payments.Succeeded, "", invoice("1", store.Deposits, "standard"), invoice("3", store.Burns, "payout"))
 		must.NoError(t, p.Store.Prune(t.Context(), -time.Hour))
 		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Bridge, Data: bridge.Endpoint.PackPause()})
 		time.Sleep(3 * time.Second)
@@ -59,7 +63,7 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 	})
 }
 
-func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
+func TestACancelledTextStaysCancelledOnceItsAccountIsATreasury(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		nodes, _ := l.Connect()
 		defer nodes.Close()
@@ -70,8 +74,9 @@ func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
 		p, instant := l.StartPayer(t, t.TempDir(), dollar), some("instant", 1, store.Instant, shop, dollar)
 		instant[0].Request.LedgerReference = text.Text
 		p.Accept(instant...)
-		p.Await(payments.Failed, "reference_used", instant...)
-		if use := must.Get(nodes.LookUp(t.Context(), protocol.Deposits, own, text)).Uses[0]; use.State != client.HalfCancelled || use.Final {
+		p.Await(payments.Failed, "invalid_reference", instant...)
+		payOne(p, "without a text", store.Instant)
+		if use := must.Get(nodes.LookUp(t.Context(), protocol.Deposits, own, text)).Uses[0]; use.State != client.Cancelled || !use.Final {
 			t.Error(use)
 		}
 	})

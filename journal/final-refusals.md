@@ -1,0 +1,18 @@
+# A refusal is final for its key
+
+**Problem.** An attempt that a proxy has held is the same bytes as a new try. After a refusal it could be paid, though its caller had been told no ([open-5](bugs/open-5.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Order attempts by the caller's clock | Built in [use-3b](bugs/use-3b.md). It fails without the header, and a fast clock held a key up ([route-1](bugs/route-1.md)) |
+| Final for the key and body | Lets a caller correct a request under its key. But a held first body could be paid after the second was refused |
+| Final for the retention | A clock would decide again |
+| Final for the key, for ever | Chosen |
+
+**A repeat gives the first refusal,** and not a new code. A caller whose first answer was lost then still learns the cause. The field `repeat` tells a payroll that the cause may be old, so it takes the row's next key, as it does after a failed payment.
+
+**A wrong first thought** was to store every refusal. Strangers could then have filled the disk through `[public_orders]`.
+
+**The migration** renames a column and drops an index, so it takes no time. Its new schema also stops a replica of 47ddc915, which would accept refused keys.
+
+**Checks that changed.** Six tests of the store, the intake and the recovery tried a refused key again, and now take a new one. The clients' tests expect doubt only after `unauthorized`, `forbidden` or a proxy's refusal.

@@ -1,0 +1,33 @@
+# One payer for a payroll
+
+**Problem.** The ends keep references by payer. Two accounts that ran one file together paid 1,800 for a row of 900 ([open-1](bugs/open-1.md)).
+Over twenty entries in `bugs/` had each narrowed that: searches of the logs in the command and in the gateway, the API as a fallback, a look at the mempool, dated lines in the results, and the user's word.
+All tried to work out whether another account had a row on its way, which nothing records.
+
+| Option | Outcome |
+| --- | --- |
+| Search more | Cannot work. No node shows another's mempool or a gateway's queue ([wallet-1b](bugs/wallet-1b.md)) |
+| Ends that pay a row once across all payers | Right, and keeps files without a payer. It needs new ends, so it does not help a bridge that has today's |
+| The file names its payer | Chosen. Every copy meets the same references, so the ledger decides. In the race, 900 is paid and the second account is refused |
+| Also require `direction` | Not needed. A file without it is deposits, so it still has one direction, and most files need only one new column |
+
+**Changing the payer.** The first account must have paid or finally cancelled every row. Two softer rules were weighed and dropped.
+To free the rows that its recorded runs never had is a guess, since a newer copy may have run elsewhere. To honour a takeover that 47ddc915 had allowed on the user's word would carry that word past the upgrade.
+A payer now counts only for the references that it had, so next month's file needs no flag, which removed three special cases.
+
+**What the deletion nearly broke.** A stored `paid_elsewhere` was safe only because the next run's search refused the file ([open-19](bugs/open-19.md)).
+
+**What is lost.** The search sometimes caught a copy whose payer had been changed ([open-1b](bugs/open-1b.md)).
+
+**Deleted.** `client/recent.go`, the gateway's `treasury/elsewhere.go`, the flags `--api`, `--no-other-payer` and `--earlier-payer-stopped`, and the results' columns `written` and `taken_from`.
+
+## Checks that changed
+
+| Check | Change |
+| --- | --- |
+| The package's tests | Their files name the run's payer. The tests of the searches, of the user's word and of dated failures went with that code. Those of a takeover now cancel first |
+| `TestAPayrollThatIsKilledAndEditedPaysEachRowOnce`, and the burns on anvil | Their files name the payer |
+| The outside story `payroll` | Its files name the payer. It now demands a refusal before the first payer has cancelled |
+| The outside story `repeats` | An instant payment with a text must be refused, and a refused key must stay so after the retention |
+| The scripts of pay-1 to pay-18 | An adapted copy adds `payer` and `direction` to each file before a run. In pay-15 the first payer cancels the row that it hands over |
+| The scripts of pay-2 and gate-1 | They required the instant payment with a text to succeed. The adapted copies take a refusal, and still require that the text is paid exactly once |
