@@ -17,7 +17,6 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
 var linkedTopic = references.GetABI().Events["Linked"].ID
@@ -140,15 +139,6 @@ func (c *Client) NewestBlockTime(ctx context.Context, side protocol.Side) (time.
 		return time.Time{}, err
 	}
 	return time.Unix(int64(at.head.Time), 0), nil
-}
-
-// HasBlock reports whether a block is in a ledger's present chain.
-func (c *Client) HasBlock(ctx context.Context, side protocol.Side, block transfer.Block) (bool, error) {
-	at, err := c.source(side.Outbound()).lookCurrent(ctx)
-	if err != nil {
-		return false, err
-	}
-	return at.follows(ctx, ethrpc.Header{Number: block.Number, Hash: block.Hash})
 }
 
 // lookCurrent is look, but fails if the nodes are behind. Its callers share what they read at one block.

@@ -48,8 +48,8 @@ type Offer struct {
 	Wait time.Duration
 	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of commit 530cbd75 do.
 	MayBeStale bool
-	// SponsoredIn is the block that paid the order, if MadeBy has found that the sponsor's key sent that transaction.
-	SponsoredIn uint64
+	// IsOwn means that MadeBy has found that the sponsor's key sent the transaction which paid the order.
+	IsOwn bool
 
 	order        submitted
 	isProved     bool

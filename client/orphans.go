@@ -25,8 +25,6 @@ type Orphan struct {
 	Tx      common.Hash // on the destination
 	Number  uint64      // in its lane
 	Kept    uint64      // Its repair took back none of the lane's entries up to this number.
-	// IsEarlier means that it was carried out well before the block that Orphans was given, by the two ledgers' clocks.
-	IsEarlier bool
 }
 
 // Orphans is what the repairs since some block have left.
@@ -79,12 +77,8 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 				return found, err
 			}
 			for _, e := range left {
-				isEarlier, err := s.isWellBefore(ctx, e.block, after)
-				if err != nil {
-					return found, err
-				}
 				if e.Kind != protocol.Refund {
-					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, e.kept, isEarlier})
+					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, e.kept})
 				}
 			}
 		}
@@ -118,17 +112,6 @@ func (c *Client) OrphansSince(ctx context.Context, source protocol.Side, since t
 		}
 		return found, err
 	})
-}
-
-// isWellBefore reports whether a block of the destination is older than one of the source, by more than their clocks can differ.
-func (s *snapshot) isWellBefore(ctx context.Context, delivery, sent uint64) (bool, error) {
-	const slack = 120 // seconds
-	first, err := s.destination.header(ctx, delivery)
-	if err != nil {
-		return false, err
-	}
-	second, err := s.source.header(ctx, sent)
-	return first.Time+slack < second.Time, err
 }
 
 // repairsSince returns the destination's repairs since the time of a block of the source, oldest first.

@@ -31,9 +31,7 @@ func (s *Sponsor) MadeBy(ctx context.Context, paid []*Offer, among func(*Offer) 
 		}
 		input, isOwn := tx.Data(), senderOf(tx) == s.payer.Address()
 		for _, i := range places[hashes[n]] {
-			if isOwn {
-				paid[i].SponsoredIn = paid[i].order.found.Payment.Block
-			}
+			paid[i].IsOwn = isOwn
 			isMade[i] = slices.ContainsFunc(among(paid[i]), func(a Authorization) bool { return a.isIn(input) })
 		}
 		return none, nil

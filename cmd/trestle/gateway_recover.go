@@ -28,22 +28,19 @@ func recoverCommand() *cobra.Command {
 			"which is sent again is not paid again. Run it after every restore. Replicas may be running, and answer 503 until it has finished. " +
 			"It sends one small transaction on each ledger, and can be interrupted and run again. See docs/runbooks/gateway-recovery.md.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := gateway.LoadConfig(path)
-			if err != nil {
-				return err
-			}
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if cancelPath != "" {
 				if options.Cancel, err = readIdempotencyKeys(cancelPath); err != nil {
 					return err
 				}
 			}
-			return recoverGateway(command, config, options)
+			return withGateway(command, path, options, func(config recovery.Config) error { return recovery.Run(command.Context(), config) })
 		},
 	}
 	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
 	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose idempotency keys are in this `file`, one on each line")
 	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
+	command.Flags().BoolVar(&options.OpenLimits, "open-limits", false, "let API keys with daily limits go on today, although what they have spent may be lost")
 	registerNewSince(command.Flags(), &options.NewSince, "what is queued or still to come")
 	return command
 }
@@ -79,7 +76,12 @@ func openGatewayData(ctx context.Context, config gateway.Config) (data gatewayDa
 	return data, err
 }
 
-func recoverGateway(command *cobra.Command, config gateway.Config, options recovery.Config) error {
+// withGateway calls run with the database and the ledgers of a gateway's file added to some options.
+func withGateway(command *cobra.Command, path string, options recovery.Config, run func(recovery.Config) error) error {
+	config, err := gateway.LoadConfig(path)
+	if err != nil {
+		return err
+	}
 	data, err := openGatewayData(command.Context(), config)
 	if err != nil {
 		return err
@@ -93,5 +95,5 @@ func recoverGateway(command *cobra.Command, config gateway.Config, options recov
 	}
 	defer ledgers.Close()
 	options.Client, options.Key, options.Store, options.Out = ledgers, data.key, data.Store, command.OutOrStdout()
-	return recovery.Run(command.Context(), options)
+	return run(options)
 }

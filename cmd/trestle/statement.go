@@ -74,7 +74,7 @@ func (f *statementFlags) run(command *cobra.Command, args []string) error {
 	case hasGateway == (len(args) > 0):
 		return usageError(errors.New("give either an ADDRESS or --gateway"))
 	case hasGateway:
-		return f.runForGateway(command.Context(), command.OutOrStdout())
+		return f.runForGateway(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	case f.hasLines || f.gateway.apiKeyFile != "":
 		return usageError(errors.New("--lines and --api-key-file need --gateway; `trestle transfers` lists an account's transfers"))
 	}

@@ -18,7 +18,7 @@ import (
 // gatewayPatience is how long a gateway may take to begin its answer. Its client would go on asking for ever.
 const gatewayPatience = time.Minute
 
-func (f *statementFlags) runForGateway(ctx context.Context, out io.Writer) error {
+func (f *statementFlags) runForGateway(ctx context.Context, out, warnings io.Writer) error {
 	period, err := f.period.parse()
 	if err != nil {
 		return usageError(err)
@@ -33,14 +33,17 @@ func (f *statementFlags) runForGateway(ctx context.Context, out io.Writer) error
 	patience := time.AfterFunc(gatewayPatience, cancel)
 	defer patience.Stop()
 
-	if !f.hasLines {
-		statement, err := gateway.Statement(ctx, period)
-		if err != nil {
-			return err
-		} else if f.isJSON {
-			return json.NewEncoder(out).Encode(statement)
-		}
+	statement, err := gateway.Statement(ctx, period)
+	switch {
+	case err != nil:
+		return err
+	case !f.hasLines && f.isJSON:
+		return json.NewEncoder(out).Encode(statement)
+	case !f.hasLines:
 		return printGatewayStatement(out, &statement)
+	}
+	for _, note := range statement.Missing {
+		fmt.Fprintln(warnings, "INCOMPLETE:", note)
 	}
 	format := payments.CSV
 	if f.isJSON {

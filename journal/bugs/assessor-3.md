@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury -run TestABackupFromBeforeAnInstantPaymentWasErased
+Test: go test ./internal/services/gateway/treasury -run 'TestABackupFromBeforeAnInstantPaymentWasErased|TestEveryEndFromAForkOn'
 
 # An erased instant payment stayed `succeeded` if a backup from before the reorg was restored
 
@@ -7,8 +7,8 @@ Test: go test ./internal/services/gateway/treasury -run TestABackupFromBeforeAnI
 
 **Cause.** The empty copy has the same link, so the recovery took the batch for known, and did not read it.
 
-**Fix.** The recovery checks that the ledger still has the block at which the database last saw its newest instant payments. If not, it reads their links, and queues again what those do not pay. It looks back 400 blocks.
+**First fix.** The recovery looked back 400 blocks for such batches, and took the payments to stand if the nodes lacked the logs.
 
-**Test.** Both cases fail without the fix. The original case now passes.
+**Fix.** That search is gone. The backup has its own checkpoints, so the restored gateway finds every end from the fork on, and puts it [in doubt](../payments-in-doubt.md).
 
-**Cost.** A recovery reads its last batches once more, and one header. Only after a reorg does it read their links.
+**Test.** Both fail without the fix. In the second, the erased payments are 500 blocks apart.

@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestAPaymentThatIsLikeAL
 **Test.** It fails without the fix. The original case now passes.
 
 **Cost.** None.
+
+**Since then.** Such a payment is now not voided, but [in doubt](../payments-in-doubt.md) until an operator settles it.

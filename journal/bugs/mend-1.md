@@ -13,3 +13,5 @@ It does not do so unasked, since other nodes may have the logs.
 **Test.** It fails without the fix.
 
 **Cost.** None for a recovery that could end before.
+
+**Since then.** Those payments are now [in doubt](../payments-in-doubt.md) until an operator settles them, and need no `--cancel`.

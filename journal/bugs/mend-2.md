@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestALostOrderThatAnothe
 **Test.** It fails without the fix.
 
 **Cost.** On such a database, an order that expires within a day of a repair, and is like one of its orphans, ends as `void_unknown` even if it is newer than the repair.
+
+**Since then.** Such an order is now not voided, but [in doubt](../payments-in-doubt.md) until an operator settles it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury -run TestAPaymentThatARecoveryVoidedIsVoidedAgain
+Test: go test ./internal/services/gateway/treasury -run TestAPaymentThatWasSettledAsVoidedIsVoidedAgain
 
 # A payment that a recovery had voided was paid after a second loss
 
@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestAPaymentThatARecover
 **Test.** It fails without the fix, with `--cancel` and with `--pay-queued`.
 
 **Cost.** About 840 gas for each such payment, and with `--pay-queued` one more wait for Brindle's finality. As with any orphan, no other key can take its `ledger_reference`.
+
+**Since then.** A recovery now voids nothing. The payment is [in doubt](../payments-in-doubt.md), and gets its note when an operator settles it with an end.

@@ -13,3 +13,5 @@ For the retention after a recovery, the search begins a day before its deadline,
 **Test.** It fails without the fix. The original case now passes.
 
 **Cost.** One more reading of both ledgers for each plan in which an order expires. An unpaid order that equals somebody else's orphan is `void_unknown` too.
+
+**Since then.** Such an order is now not voided, but [in doubt](../payments-in-doubt.md) until an operator settles it.

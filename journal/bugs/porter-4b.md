@@ -16,3 +16,5 @@ and a queued payment ends as `void_unknown`. `gateway recover --new-since` ends 
 
 **Cost.** A table, and one more query for each commit of new payments while it has rows. New payments that are like a lost orphan are refused until a second recovery, even if the orphan has a note, or was somebody else's burn.
 A recovery reads both ledgers twice more, and needs the logs of the repairs since the database's oldest payment, or `--new-since`.
+
+**Since then.** Such a queued payment is now not voided, but [in doubt](../payments-in-doubt.md) until an operator settles it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/recovery -run TestRepeatsOfLostPaymentsCountAgainstNoDailyLimit
+Test: go test ./internal/services/gateway/recovery -run 'TestRepeatsOfLostPaymentsCountAgainstNoDailyLimit|TestDailyLimitsAreClosed'
 
 # After a recovery, repeats of earlier days' payments used up today's limit
 
@@ -7,8 +7,9 @@ Test: go test ./internal/services/gateway/recovery -run TestRepeatsOfLostPayment
 
 **Cause.** A repeat of a lost payment passed the limit, but was added to the day's sum.
 
-**Fix.** It is not added. A lost request that left no tag or note is a new payment, and counts.
+**Fix.** It is not added. That left the limit looser on the day of a loss, since no ledger says which API key made a lost payment. So a recovery now closes every daily limit until midnight UTC.
+A new payment gets 503, which leaves its key free, and a repeat passes.
 
-**Test.** It fails without the fix. The original case now passes.
+**Test.** Each fails without its part of the fix.
 
-**Cost.** The limit is looser on the day of a loss, as the runbook says.
+**Cost.** A key that has limits waits for up to a day, unless the operator gives `--open-limits`.

@@ -12,6 +12,6 @@ It then counted as shut out, and since that fix even a payment that had succeede
 
 **Test.** Without the fix, three payments of a dollar give the recipient four.
 
-**What is left.** By reading, the search for [an erased payment](assessor-3.md) has the same bound. It errs the other way: a batch that ran empty before that block leaves its payments `succeeded`.
+The search for [an erased payment](assessor-3.md) had the same bound, and has been replaced by one that has none. The moved payment is listed as [in doubt](../payments-in-doubt.md), and gets its new block when it is settled.
 
 **Cost.** More reads, after such a reorg only.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/recovery -count 1 -run 'BackInTheStatement'
+Test: go test ./internal/services/gateway/recovery -count 1 -run 'BackInTheStatement|AnothersOrderIsInNoStatement'
 
 # After a recovery, a statement left out paid orders that were requested again
 
@@ -7,8 +7,10 @@ Test: go test ./internal/services/gateway/recovery -count 1 -run 'BackInTheState
 
 **Cause.** An order that the ledger showed as paid was never booked.
 
-**Fix.** For one retention after a recovery, such an order is booked if its block is among those that the database lost.
+**First fix.** Such an order was booked if its block was among those that the database lost. So one that somebody else had submitted in those blocks counted too.
 
-**Test.** It fails without that. In the original case the statement is now the same as before the loss.
+**Fix.** It is booked if the sponsor's own key sent the paying transaction, which the ledger shows. The statement also says that it is incomplete ([steward-7](steward-7.md)).
 
-**Cost.** An order that somebody else submitted in those blocks counts too, since the record of who sent it is lost.
+**Test.** The first fails without any fix, and the second with the first fix.
+
+**Cost.** An order is left out if the nodes have forgotten its transaction, or the sponsor's key has been replaced since.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury -run TestAnInstantPaymentThatWasDroppedAfterItSucceeded
+Test: go test ./internal/services/gateway/treasury -run 'TestAnInstantPaymentThatWasDroppedAfterItSucceeded|TestAnErasedPaymentWhoseBatch|TestEveryEndFromAForkOn'
 
 # An instant payment that a deep reorg erased stayed `succeeded`, and was never made
 
@@ -7,9 +7,10 @@ Test: go test ./internal/services/gateway/treasury -run TestAnInstantPaymentThat
 
 **Cause.** A member that had ended was never queued again. That is right for a transfer whose delivery stands on the other ledger, and an instant payment has none.
 
-**Fix.** Once final blocks show that its batch ran without it, or never can run, such a payment goes back to its queue.
+**First fix.** Such a payment went back to its queue. That took back an end, missed a payment that had been pruned, and left one naming its dropped transaction if its batch ran again.
 
-**Test.** Both cases fail without the fix. The original case now passes.
+**Fix.** It keeps its end, and is [in doubt](../payments-in-doubt.md) until an operator settles it. A new payment then makes it good, or it gets the transaction in which its batch ran again.
 
-**Cost.** After a reorg that is deeper than a lane waits, `succeeded` is taken back, and said again with the new transaction. A payment that has been pruned by then is not made again.
-If the old batch can still run, it is sent as it was, and the payment goes on naming the dropped transaction.
+**Test.** Each fails without the fix.
+
+**Cost.** The recipient waits for a person. If the reorg reaches past the retention, the list says that it cannot name the older payments.

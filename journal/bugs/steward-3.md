@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestALostOrderIsNotSentA
 **Test.** It fails without the fix. The original case now passes.
 
 **Cost.** Only on those ends, and after a repair: a few more requests for each plan. A recovered gateway also refuses a new order that is like an orphan, if its deadline is within a day of the repair.
+
+**Since then.** Such an order is now not voided, but [in doubt](../payments-in-doubt.md) until an operator settles it.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/treasury -run TestAPaymentWhoseCopyARepairVoidedSucceedsAgain
 
 # After a recovery, a payment that had `succeeded` comes back as `voided`
@@ -7,5 +7,7 @@ Test: go test ./internal/services/gateway/treasury -run TestAPaymentWhoseCopyARe
 
 **Cause.** An ended payment gets a note only if its batch runs again without it. The recovery finds the copy's tag, and nothing public records the earlier end.
 
-**Left to try.** No fix has been built. After each repair the leader would have to note the ended payments of the rewound deliveries, which it no longer follows, and a note would have to outrank a found tag.
-Showing every `void_paid` copy as `succeeded` would only move the change to payments that were shown as voided.
+**Fix.** No gateway need have run between the reorg and the loss, so only the company can know the first end. A void of a transfer that is older than the last recovery is therefore not shown as an end.
+The payment is [in doubt](../payments-in-doubt.md), with the void in the list, and the operator settles it with the end that the company was told.
+
+**Test.** Without the fix it ends as `voided`.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/statement -run TestALostOrderCountsThoughItsTransactionRanAfter
+Test: go test ./internal/services/gateway/statement -run 'TestALostOrderCountsThoughItsTransactionRanAfter|TestAStatementSaysThatItIsIncomplete'
 
 # A final statement left out lost orders that ran after the recovery's cut
 
@@ -7,10 +7,10 @@ Test: go test ./internal/services/gateway/statement -run TestALostOrderCountsTho
 
 **Cause.** An order that is found paid counts only in a gap of the books, and the gap ended at the cut, which shuts out only linked batches.
 
-**Fix.** If the sponsor's own key sent the paying transaction, its block becomes a gap too, so the order counts and `missing` names the block. That holds for the retention after a recovery.
+**First fix.** The paying block became a gap too. But the gateway learned of it only if one of its orders was sent again, and until then the statement claimed to be whole.
 
-**What stays.** The gateway learns of such a block only when one of its orders is sent again.
+**Fix.** A found order counts if the sponsor's own key sent the paying transaction, in whatever block. Every statement from the loss until 50 hours after the recovery says that it is incomplete, since a lost order can be paid for 24 hours and minted for 26 more.
 
-**Test.** It fails without the fix. The original case now passes.
+**Test.** The second fails without the fix.
 
-**Cost.** No more requests, since the transaction is read anyway.
+**Cost.** The statements of up to three days carry that note, even if every request was sent again. A lost payout that the caps hold for longer is noted only up to then.

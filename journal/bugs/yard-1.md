@@ -18,3 +18,5 @@ Until the repair, it queues none of those payments again.
 **Cost.** With such a batch open, a recovery waits for the repair.
 
 The case that first showed it now passes on the real programs.
+
+**Since then.** The gateway no longer gives a delivery to a payment. Every dropped payment that is like one is [in doubt](../payments-in-doubt.md) until an operator settles it.

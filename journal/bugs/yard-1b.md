@@ -15,3 +15,5 @@ Test: go test ./internal/services/gateway/treasury -run 'TestADroppedTransaction
 **Test.** Both were expected failures before the fix. They now also cover a kept burn and an early delivery.
 
 **Cost.** One empty transaction for each batch that an incident catches. A `void_unknown` payment needs a person. Failures and cancellations no longer wait for the repair.
+
+**Since then.** The numbers and the comparison of clocks are gone. Every dropped payment that is like a delivery is [in doubt](../payments-in-doubt.md) until an operator settles it.

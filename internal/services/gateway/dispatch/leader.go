@@ -29,6 +29,7 @@ type leader struct {
 	followers [len(store.Routes)]*follower
 	// inheriting counts the carriers whose inherited batches are not all followed yet.
 	inheriting atomic.Int64
+	doubts     int64 // as recheck last counted them
 
 	mu      sync.Mutex
 	carried []carried // yet to be stored
@@ -97,6 +98,7 @@ func (l *leader) start(ctx context.Context) error {
 		l.tasks.Go(func() { f.run(ctx) })
 	}
 	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "carry"), 250*time.Millisecond, l.storeCarried) })
+	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "recheck"), recheckEvery, l.recheck) })
 	if l.options.Followed != nil {
 		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), reportFollowedEvery, l.reportFollowed) })
 	}

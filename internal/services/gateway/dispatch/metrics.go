@@ -14,7 +14,7 @@ type metrics struct {
 	leader                   prometheus.Gauge
 	terms, screeningFailures prometheus.Counter
 	batches, changes, visits *prometheus.CounterVec
-	open, inFlight           *prometheus.GaugeVec
+	open, inFlight, doubts   *prometheus.GaugeVec
 	sealing                  *prometheus.HistogramVec
 }
 
@@ -35,6 +35,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		visits:            counter("trestle_gateway_visits_total", "Times that a batch was compared with the ledgers.", "route"),
 		open:              gauge("trestle_gateway_open_batches", "Batches with a payment that has not ended.", "route"),
 		inFlight:          gauge("trestle_gateway_batches_in_flight", "Batches that are sealed and in no block.", "route"),
+		doubts:            gauge("trestle_gateway_payments_in_doubt", "Payments that wait for an operator to settle them."),
 		sealing: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "trestle_gateway_sealing_seconds", Help: "Time to read, screen, judge and seal the front of a queue.",
 		}, []string{"route"}),
@@ -45,6 +46,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 func (m metrics) clear() {
 	m.open.Reset()
 	m.inFlight.Reset()
+	m.doubts.Reset()
 }
 
 func (m metrics) noteSealed(route store.Route, plan Plan, took time.Duration) {

@@ -26,6 +26,7 @@ var (
 	forNodes     = payments.Reason{Code: store.LedgerUnreachable, Message: "The gateway cannot read the ledgers, or one has stopped making blocks."}
 	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
 	forPause     = payments.Reason{Code: "paused", Message: "The bridge is paused."}
+	forRepair    = payments.Reason{Code: "paused", Message: "The bridge's repair is not final yet."}
 	forHook      = payments.Reason{Code: "screening_busy", Message: "The screening hook is still being asked about earlier payments."}
 )
 
@@ -248,6 +249,8 @@ func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdi
 	case err != nil || len(allowed) == 0 || mustQueue:
 	case q.route == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
 		plan.Waiting = forPause
+	case q.route <= store.Burns && q.tracker.AwaitsFinalRepair(q.route.Source()): // The batch could not be told from those that the reorg dropped.
+		plan.Waiting = forRepair
 	case q.route == store.Burns && q.isCutOff(protocol.Ashgrove): // Instant payments would wait for its timeout.
 		plan.Waiting = forNodes
 	default:

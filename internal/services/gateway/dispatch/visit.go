@@ -25,16 +25,8 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	}
 	l.metrics.visits.WithLabelValues(batch.Route.String()).Inc()
 	size := len(batch.Members)
-	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return m.Progress.Status.Ended() })
-	tracked, least := make([]client.Tracked, len(members)), transfer.MinBlock{}
-	for i := range members {
-		m := &members[i]
-		tracked[i] = client.Tracked{
-			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Route == store.Instant,
-			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
-		}
-		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})
-	}
+	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return !m.IsFollowed() })
+	tracked, least := trackedOf(batch, members, debts)
 	explainer, _ := l.carriers[batch.Route].(Explainer)
 	changes, deployment := map[int64]payments.Progress{}, l.options.Client.Config().Deployment
 	watch, err := l.tracker.Track(ctx, batch.Route.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
@@ -62,7 +54,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
 	}
 	l.metrics.noteChanges(batch.Route, changes)
-	if !slices.ContainsFunc(members, func(m store.Member) bool { return !m.Progress.Status.Ended() }) {
+	if !slices.ContainsFunc(members, store.Member.IsFollowed) {
 		return findings{}, nil
 	}
 	batch.Members = members
@@ -72,6 +64,20 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
 		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
 	}, nil
+}
+
+// trackedOf returns what to ask a Tracker about some members of a batch, and the blocks that it must have reached.
+func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tracked []client.Tracked, least transfer.MinBlock) {
+	tracked = make([]client.Tracked, len(members))
+	for i := range members {
+		m := &members[i]
+		tracked[i] = client.Tracked{
+			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Route == store.Instant,
+			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
+		}
+		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})
+	}
+	return tracked, least
 }
 
 // keepDebts stores what has been learned of the debts of some members.
@@ -94,7 +100,7 @@ func isPassedOver(p payments.Progress) bool {
 
 // isExpected reports whether a member is expected in a block.
 func isExpected(m store.Member) bool {
-	return m.Progress.Status == payments.Sending && !isPassedOver(m.Progress)
+	return m.Progress.Status == payments.Sending && !isPassedOver(m.Progress) && !m.IsDoubted()
 }
 
 // isInFlight reports whether no block has any of a batch's members, and some are expected in one.

@@ -24,7 +24,7 @@ func TestALostOrderThatARepairLetStandDoesNotFail(t *testing.T) {
 		w.Sleep(time.Until(time.Unix(int64(resumedAt), 0)) + time.Minute)
 		p = w.StartSponsor(w.T, w.recovered(w.TempDir()), nil)
 		p.Accept(dropped...)
-		p.Await(payments.Voided, "void_unknown", dropped...)
+		p.SettleAsPaid(dropped[0])
 		p.ExpectHolds(shop, 0, dollar)
 	})
 }

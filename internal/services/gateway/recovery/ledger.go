@@ -74,14 +74,14 @@ func (l *ledger) checkCut(ctx context.Context) error {
 	return err
 }
 
-// noteEnds moves the cut to links that log what the recovery has cancelled or voided, which would otherwise not outlive the database.
+// noteEnds moves the cut to links that log what the recovery has cancelled, which would otherwise not outlive the database.
 func (l *ledger) noteEnds(ctx context.Context) error {
 	for after := int64(0); ; {
 		notes, last, err := l.Store.UnnotedEnds(ctx, after)
 		if err != nil || len(notes) == 0 {
 			return err
 		}
-		l.say("%s: logging the cancelled and voided payments, and waiting until that is final.", l.name)
+		l.say("%s: logging the cancelled payments, and waiting until that is final.", l.name)
 		if err := l.moveCut(ctx, notes...); err != nil {
 			return err
 		}
@@ -187,9 +187,6 @@ func (l *ledger) joins(ctx context.Context, link client.ChainEnd) (bool, error) 
 	if err := l.Store.Rewind(ctx, l.side, link.Hash); err != nil {
 		return false, err
 	}
-	if err := l.requeueErased(ctx, link); err != nil {
-		return false, err
-	}
 	return true, l.listUnsettled(ctx)
 }
 
@@ -210,12 +207,12 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 	return nil
 }
 
-// unpaid returns the members of a batch that are not among some payments, except those that a dropped copy delivered and that have yet to end.
-// The store queues them again, or notes them as orphans if they have ended across the bridge.
+// unpaid returns the members of a batch that are not among some payments, except those that are in doubt and have yet to end.
+// The store queues them again, or notes them as orphans if they have ended.
 func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
 	batch, err := l.Store.Batch(ctx, number)
 	if err == nil && batch.Route != store.Instant && len(missingFrom(paid, batch)) > 0 {
-		if _, err = treasury.EndOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
+		if _, err = treasury.DoubtOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
 			batch, err = l.Store.Batch(ctx, number)
 		}
 	}
@@ -235,7 +232,7 @@ func missingFrom(paid []client.TaggedPayment, batch store.Batch) (seqs []int64) 
 		isPaid[payment.Ref] = true
 	}
 	for i := range batch.Members {
-		if m := &batch.Members[i]; !isPaid[m.Ref] && (!m.Progress.Status.Ended() || batch.Route == store.Instant) {
+		if m := &batch.Members[i]; !isPaid[m.Ref] && m.IsFollowed() {
 			seqs = append(seqs, m.Seq)
 		}
 	}

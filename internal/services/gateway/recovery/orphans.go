@@ -44,7 +44,7 @@ func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (lost []
 	ledgers[0].say("A queued payment was accepted at %s, so --new-since holds only for requests that are still to come.", accepted)
 	earlier, err := c.readLostOrphans(ctx, ledgers, known, "if no request was first sent before "+accepted+", give that as --new-since")
 	if lacksLogs(err) {
-		err = c.voidEarlier(ctx, ledgers[0].say, err)
+		err = c.doubtEarlier(ctx, ledgers[0].say)
 	}
 	if err != nil {
 		return nil, err
@@ -82,30 +82,15 @@ func isUnsent(p payments.Payment, found store.Finding) bool {
 	return !p.Sponsored && !p.Refill && (found == store.NotFound || found == store.Doubtful)
 }
 
-// voidEarlier ends the unsent payments from before NewSince, any of which may be an orphan of a repair whose logs are gone.
-// Other nodes may have those, so it ends none unless Cancel names all.
-func (c Config) voidEarlier(ctx context.Context, say func(string, ...any), cause error) error {
-	var listed []string
-	var hasUnlisted bool
-	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		switch {
-		case !isUnsent(p, found) || p.Speed == payments.Instant || !p.Created.Before(c.NewSince):
-		case c.isListed(p.IdempotencyKey):
-			listed = append(listed, p.IdempotencyKey)
-		default:
-			hasUnlisted = true
-			say("queued before that, and perhaps delivered: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+// doubtEarlier is for the unsent payments from before NewSince, any of which may be an orphan of a repair whose logs are gone.
+func (c Config) doubtEarlier(ctx context.Context, say func(string, ...any)) error {
+	return c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
+		if !isUnsent(p, found) || p.Speed == payments.Instant || !p.Created.Before(c.NewSince) {
+			return nil
 		}
-		return nil
+		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+		return c.Store.DoubtQueued(ctx, store.IDOf(p.IdempotencyKey), store.BeforeUnreadRepair)
 	})
-	if err == nil && hasUnlisted {
-		return fmt.Errorf("%w; if no node has the logs, add the keys above to the file of --cancel, which voids those payments", cause)
-	}
-	for i := 0; i < len(listed) && err == nil; i++ {
-		say("WARNING: %q is older than a repair whose logs the nodes lack, so it is voided, not cancelled: it may have been delivered.", listed[i])
-		err = c.Store.EndDoubtful(ctx, store.IDOf(listed[i]), store.BeforeUnreadRepair)
-	}
-	return err
 }
 
 // readLostOrphans returns those of the repairs since a time. The advice is for when the nodes cannot show these.

@@ -63,7 +63,7 @@ func TestALostCancellationWaitsForTheOperator(t *testing.T) {
 		keys[1] = strconv.Quote(keys[1])
 		said, err = w.recoverWith(p.Store, recovery.Config{Cancel: keys})
 		if !errors.Is(err, recovery.ErrUnreviewed) || strings.Contains(said, "unwanted") || !strings.Contains(said, "Cancelled 6 payments. 1 of") ||
-			!strings.Contains(said, "order may yet end as paid or voided") {
+			!strings.Contains(said, "order may yet be paid, or be in doubt") {
 			w.Fatalf("it ends with %v", err)
 		}
 		w.expectStale(p)
@@ -186,6 +186,21 @@ func TestALostOrderThatIsRequestedAgainIsBackInTheStatement(t *testing.T) {
 		pay(p, lost)
 		time.Sleep(time.Minute)
 		if made := must.Get(p.Books.Statement(w.Context(), period)); made.SponsoredDeposits.Sent.Count != 1 || made.SponsoredPayouts.Sent.Count != 2 {
+			w.Errorf("the statement is %+v", made)
+		}
+	})
+}
+
+func TestAnothersOrderIsInNoStatementAfterARecovery(t *testing.T) {
+	inWorld(t, func(w world) {
+		period, foreign := transfer.Period{From: time.Now()}, w.orders(1, time.Hour)[:1]
+		p := w.StartSponsor(w.T, w.TempDir(), nil)
+		must.Get(p.Client.Submit(w.Context(), customer, *foreign[0].Request.Order))
+		must.Get(w.recover(p.Store))
+		period.To = time.Now()
+		pay(p, foreign)
+		time.Sleep(time.Minute)
+		if made := must.Get(p.Books.Statement(w.Context(), period)); made.SponsoredDeposits.Sent.Count != 0 {
 			w.Errorf("the statement is %+v", made)
 		}
 	})

@@ -27,6 +27,8 @@ type Config struct {
 	Cancel []string
 	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
 	PayQueued bool
+	// OpenLimits lets API keys with daily limits go on at once. Otherwise they make no new payment until midnight UTC.
+	OpenLimits bool
 	// NewSince is the operator's word that no request which is queued, or still to come, was sent before that time, as in client.Order.
 	// It lifts no doubt from a payment that was accepted earlier.
 	NewSince time.Time
@@ -74,6 +76,9 @@ func Run(ctx context.Context, config Config) error {
 		err = config.Store.SaveLostOrphans(ctx, lost, true)
 	}
 	if err == nil {
+		err = config.Store.CloseLimits(ctx, !config.OpenLimits)
+	}
+	if err == nil {
 		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})
 	}
 	if errors.Is(err, store.ErrChanged) {
@@ -82,5 +87,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body.")
+	if !config.OpenLimits {
+		say("API keys that have daily limits make no new payments until midnight UTC, since what they have spent may be lost. --open-limits lifts that.")
+	}
+	say("Once those requests are sent, `trestle gateway doubts` lists any payment that only you can settle.")
 	return nil
 }

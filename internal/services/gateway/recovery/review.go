@@ -39,8 +39,8 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		}
 	}
 
-	var cancelled, voided, left int
-	var ended, doubtful []store.ID
+	var cancelled, doubted, left int
+	var ended []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
 		isListed := c.isListed(p.IdempotencyKey)
 		if found == store.Ended {
@@ -66,10 +66,12 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
-		if isListed && found == store.Doubtful {
-			voided++
-			say("WARNING: %q is like a payment that a repair has let stand, so it is voided, not cancelled: %s may have reached %s.", p.IdempotencyKey, p.Amount, p.Recipient)
-			return c.Store.EndDoubtful(ctx, store.IDOf(p.IdempotencyKey), store.LikeLostOrphan)
+		if found == store.Doubtful {
+			if isListed {
+				doubted++
+			}
+			say("in doubt, because a repair has let a like payment stand: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			return c.Store.DoubtQueued(ctx, store.IDOf(p.IdempotencyKey), store.LikeLostOrphan)
 		}
 		if isListed && p.LedgerReference != "" {
 			if mayBe, err := c.mayBeMade(ctx, p, say); mayBe || err != nil {
@@ -82,10 +84,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if isListed || found == store.Withheld {
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
-		if left++; found == store.Doubtful {
-			doubtful = append(doubtful, store.IDOf(p.IdempotencyKey))
-			say("like a payment that a repair has let stand, so --pay-queued voids it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
-		} else if !c.PayQueued {
+		if left++; !c.PayQueued {
 			say("queued: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 		}
 		return nil
@@ -97,20 +96,14 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if err := witness.noteEnds(ctx); err != nil {
 			return err
 		}
-		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(c.Cancel)-cancelled-voided)
-		say("A customer's order may yet end as paid or voided. Pay by another way only once the API shows it as cancelled.")
+		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(c.Cancel)-cancelled-doubted)
+		say("A customer's order may yet be paid, or be in doubt. Pay by another way only once the API shows it as cancelled.")
 	}
 	if left > 0 && !c.PayQueued {
 		return ErrUnreviewed
 	}
 	for i := 0; i < len(ended) && err == nil; i++ {
 		err = c.Store.EndRecovered(ctx, ended[i])
-	}
-	for i := 0; i < len(doubtful) && err == nil; i++ {
-		err = c.Store.EndDoubtful(ctx, doubtful[i], store.LikeLostOrphan)
-	}
-	if err == nil && len(doubtful) > 0 {
-		err = witness.noteEnds(ctx)
 	}
 	return err
 }

@@ -20,7 +20,7 @@ func (l *ledger) reopenStranded(ctx context.Context) error {
 	var stranded []int64
 	after := earlierCut
 	err = l.eachLinked(ctx, func(b store.Batch) {
-		if b.IsCarried && b.After < earlierCut && slices.ContainsFunc(b.Members, func(m store.Member) bool { return m.Progress.Status == payments.Sending }) {
+		if b.IsCarried && b.After < earlierCut && slices.ContainsFunc(b.Members, func(m store.Member) bool { return m.Progress.Status == payments.Sending && !m.IsDoubted() }) {
 			stranded, after = append(stranded, b.Number), min(after, b.After)
 		}
 	})

@@ -8,19 +8,12 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/protocol"
 )
 
 // doubtFor is how long an expired order is deferred while the ledgers cannot tell whether it was delivered.
 const doubtFor = 5 * time.Second
-
-var likeAnOrphan = payments.Progress{Status: payments.Voided, Reason: payments.Reason{
-	Code:    "void_unknown",
-	Message: "A repair has let stand a transfer like this one, which somebody else may have submitted from this order. Ask the recipient before you pay again.",
-}}
 
 var errLikeAnOrphan = errors.New("a repair has let stand a transfer like this one, which may have been this order")
 
@@ -51,7 +44,7 @@ func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer
 	return slices.DeleteFunc(batches, func(batch []*client.Offer) bool { return len(batch) == 0 })
 }
 
-// endExpired adds the ends of some orders that ran out of time with their references unused, whose verdicts are in the same order.
+// endExpired adds the ends or the doubts of some orders that ran out of time with their references unused, whose verdicts are in the same order.
 //
 // SECURITY: anyone may have submitted one. If it was delivered and a reorg then dropped it, its reference is unused again.
 func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired []store.Payment, verdicts []store.Verdict) error {
@@ -67,9 +60,11 @@ func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired [
 		c.warnings.Do(func() { c.log.Warn("cannot tell whether expired orders were delivered; will retry", "error", err) })
 	}
 	var doubted []store.Member
+	paid := store.PaidAmong(orphans)
 	for i, v := range verdicts {
 		m := memberOf(&expired[i])
-		if m.Progress = likeAnOrphan; slices.ContainsFunc(orphans, func(o client.Orphan) bool { return c.mayBe(o, m) }) {
+		if doubt, isLike := paid.Doubt(c.route, &m); isLike && expired[i].Deferral != store.SettledUnpaid {
+			m.Progress = doubt
 			doubted = append(doubted, m)
 			continue
 		}
@@ -82,9 +77,4 @@ func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired [
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: doubted})
 	}
 	return ctx.Err()
-}
-
-func (c *Carrier) mayBe(o client.Orphan, m store.Member) bool {
-	isSenders := o.From == m.Sender || c.route == store.SponsoredBurns // A burn's entry names no sender.
-	return isSenders && o.To == m.Recipient && o.Amount == m.Amount && (o.Outcome == protocol.Credited || o.Outcome == protocol.Parked)
 }

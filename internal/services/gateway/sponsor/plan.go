@@ -104,7 +104,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	}
 	var adopted []store.Payment
 	var members []store.Member
-	var lostIn []uint64
+	found := [...]store.Batch{{Route: c.route, IsCarried: true}, {Route: c.route, IsCarried: true, WasLost: true}}
 	for n, p := range paid {
 		m := memberOf(&p)
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
@@ -121,14 +121,14 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: time.Now().Add(longestDeferral)})
 		} else {
 			adopted, members = append(adopted, p), append(members, m)
-			if block := offers[n].SponsoredIn; block != 0 {
-				lostIn = append(lostIn, block)
+			batch := &found[0]
+			if offers[n].IsOwn {
+				batch = &found[1]
 			}
+			batch.Members = append(batch.Members, m)
 		}
 	}
-	if len(members) > 0 {
-		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: members, LostIn: lostIn})
-	}
+	plan.Batches = append(plan.Batches, slices.DeleteFunc(found[:], func(b store.Batch) bool { return len(b.Members) == 0 })...)
 	return nil
 }
 

@@ -63,7 +63,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 	for _, m := range batch.Members {
 		if o, isPlanned := c.planned.LoadAndDelete(m.Seq); isPlanned {
 			offers = append(offers, o.(*client.Offer))
-		} else if status := m.Progress.Status; status == payments.Sending || status == payments.Sent { // Only what is final is delivered.
+		} else if status := m.Progress.Status; (status == payments.Sending || status == payments.Sent) && !m.IsDoubted() { // Only what is final is delivered.
 			inherited = append(inherited, m.Seq)
 		}
 	}
@@ -87,19 +87,19 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },
 		Delivered: func(ctx context.Context, seqs []int64) ([]int64, error) {
-			return c.endOrphans(ctx, number, after, seqs)
+			return c.doubtOrphans(ctx, number, after, seqs)
 		},
 		Done: func() { done(nil) },
 	})
 }
 
-// endOrphans returns those of a batch's unpaid orders that have been carried out all the same.
-func (c *Carrier) endOrphans(ctx context.Context, number int64, after uint64, unpaid []int64) (ended []int64, _ error) {
+// doubtOrphans returns those of a batch's unpaid orders that may have been carried out all the same.
+func (c *Carrier) doubtOrphans(ctx context.Context, number int64, after uint64, unpaid []int64) (ended []int64, _ error) {
 	orphans, err := c.client.Orphans(ctx, c.route.Source(), common.Address{}, after)
-	if err == nil {
-		err = c.store.EndOrphanedOrders(ctx, c.route.Source(), number, unpaid, orphans)
-	}
 	if err != nil || len(orphans.List) == 0 {
+		return nil, err
+	}
+	if err := c.store.DoubtOrphanedOrders(ctx, number, unpaid, orphans.List); err != nil && !errors.Is(err, store.ErrNoBatch) {
 		return nil, err
 	}
 	batch, err := c.store.Batch(ctx, number)
@@ -107,7 +107,7 @@ func (c *Carrier) endOrphans(ctx context.Context, number int64, after uint64, un
 		return unpaid, nil
 	}
 	for i := range batch.Members {
-		if m := &batch.Members[i]; m.Progress.Status.Ended() && slices.Contains(unpaid, m.Seq) {
+		if m := &batch.Members[i]; !m.IsFollowed() && slices.Contains(unpaid, m.Seq) {
 			ended = append(ended, m.Seq)
 		}
 	}

@@ -2,6 +2,7 @@ package statement_test
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,8 +30,19 @@ func TestALostOrderCountsThoughItsTransactionRanAfterTheRecovery(t *testing.T) {
 		c.Accept(orders...)
 		c.Await(payments.Succeeded, "", orders...)
 		made := c.awaitFinal(transfer.Period{From: from, To: now().Add(time.Second)})
-		if got := made.Flows()[payments.SponsoredDeposit].Delivered.Count; got != 1 || len(made.Missing) != 1 {
+		if got := made.Flows()[payments.SponsoredDeposit].Delivered.Count; got != 1 || len(made.Missing) == 0 {
 			c.t.Errorf("the statement counts %d, and lacks %q", got, made.Missing)
+		}
+	})
+}
+
+// No lost order is sent again, so nothing shows the gateway what it lacks.
+func TestAStatementSaysThatItIsIncompleteForAsLongAsALostPaymentCanMove(t *testing.T) {
+	inCompany(t, func(c *company) {
+		must.NoError(c.t, recovery.Run(c.t.Context(), recovery.Config{Client: c.Client, Key: gatewaytest.Treasury, Store: c.Store, Out: io.Discard}))
+		time.Sleep(10 * time.Second)
+		if made := c.awaitFinal(transfer.Period{From: now(), To: now().Add(time.Second)}); !strings.Contains(strings.Join(made.Missing, " "), "incomplete") {
+			c.t.Errorf("it lacks only %q", made.Missing)
 		}
 	})
 }

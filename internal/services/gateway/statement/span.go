@@ -3,6 +3,7 @@ package statement
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -119,8 +120,11 @@ func (b *Books) eachCost(ctx context.Context, s *span, side protocol.Side, take 
 	return nil
 }
 
-// missing says what the books lack of the span.
-func (s *span) missing() (notes []string) {
+// lossLasts is how long after a recovery a lost payment can still move: an order can be paid until it expires, and its deposit then be minted.
+const lossLasts = store.MaxOrderLife + protocol.MaxLifetime
+
+// missing says what the books may lack of the span.
+func (b *Books) missing(ctx context.Context, s *span) (notes []string, _ error) {
 	if s.From.Before(s.kept.UpgradedAt) {
 		notes = append(notes, fmt.Sprintf("Payments that ended before the gateway's upgrade, at %s, may be missing.", s.kept.UpgradedAt.Format(time.RFC3339)))
 	}
@@ -130,11 +134,22 @@ func (s *span) missing() (notes []string) {
 			notes = append(notes, fmt.Sprintf("The books begin at %s block %d. Transactions before that are missing, and so may payments be.", side.Title(), booked.First))
 		}
 		for _, gap := range booked.Gaps {
-			if first <= gap.Last && gap.First <= last {
-				notes = append(notes, fmt.Sprintf("The database lost data. Payments sent in %s blocks %d to %d may be missing, unless they were requested again.",
-					side.Title(), gap.First, gap.Last))
+			if gap.First > last {
+				continue
+			}
+			cut, err := b.Ledgers[side].Nodes.HeaderByNumber(ctx, min(gap.Last, last))
+			if err != nil {
+				return nil, err
+			}
+			if s.From.Before(time.Unix(int64(cut.Time), 0).Add(lossLasts)) {
+				notes = append(notes, fmt.Sprintf("This statement is incomplete, because the database lost data. "+
+					"Payments that were sent in %s blocks %d to %d, or soon after, are missing unless they were requested again.", side.Title(), gap.First, gap.Last))
 			}
 		}
+		if slices.ContainsFunc(booked.Forks, func(fork store.Gap) bool { return first <= fork.Last && fork.First <= last }) {
+			notes = append(notes, fmt.Sprintf("This statement is incomplete, because a reorg was deeper than a lane waits. "+
+				"It may count transactions that %s no longer has.", side.Title()))
+		}
 	}
-	return notes
+	return notes, nil
 }

@@ -19,7 +19,10 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 	if err != nil {
 		return payments.Statement{}, err
 	}
-	made := payments.Statement{Treasury: b.Accounts[0], From: period.From, To: period.To, Through: s.To, Final: s.To.Equal(period.To), Missing: s.missing()}
+	made := payments.Statement{Treasury: b.Accounts[0], From: period.From, To: period.To, Through: s.To, Final: s.To.Equal(period.To)}
+	if made.Missing, err = b.missing(ctx, &s); err != nil {
+		return payments.Statement{}, err
+	}
 	flows := made.Flows()
 	var own [len(protocol.Sides)]transfer.Book
 	for batches := range slices.Chunk(s.batches, rowsAtOnce) {

@@ -256,6 +256,9 @@ func (p Payment) canonical() []byte {
 
 // spend counts a submission against its caller's limits, unless it would pass one.
 func (t *session) spend(s Submission) error {
+	if isLimited := s.Request.Order == nil && s.Daily.Amount != 0 || s.Request.Order != nil && s.Daily.Gas != 0; isLimited && t.state.ClosedDay == t.state.Day {
+		return ErrLimitsClosed
+	}
 	spent := t.state.Spent[s.Caller]
 	if s.Request.Order == nil {
 		if spent.Amount += s.amount(); s.Daily.Amount != 0 && spent.Amount > s.Daily.Amount {

@@ -34,11 +34,11 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 				t.enter(&sealed[i], time.Now().UnixMicro())
 				continue
 			}
-			if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
-				t.state.Books.Ledgers[sealed[i].Route.Source()].addGaps(sealed[i].LostIn)
+			if sealed[i].WasLost && t.state.RecoveredAt != 0 {
 				t.enter(&sealed[i], undated)
 			}
-			t.askForNotes(sealed[i].seqs()) // No ledger shows that the transfers are theirs.
+			// No ledger shows that the transfers are theirs.
+			t.askForNotes(Batch{Members: slices.DeleteFunc(slices.Clone(sealed[i].Members), Member.IsDoubted)}.seqs())
 		}
 		return t.judge(verdicts)
 	})
@@ -71,7 +71,7 @@ func (t *session) seal(b *Batch) error {
 		if at := t.slot(m.Seq); !at.stage.isQueued() || at.route != b.Route {
 			return ErrChanged
 		}
-		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending {
+		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending || m.IsDoubted() {
 			changes = append(changes, change{m.Seq, m.Progress})
 		}
 		if err := checkMemberStatus(m.Progress.Status); err != nil {
@@ -81,6 +81,7 @@ func (t *session) seal(b *Batch) error {
 	}
 	t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encodeRow(batchFormat, b))
 	t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encodeRow(batchProgressFormat, b))
+	t.enrolDoubts(changes)
 	t.announce(b.Number, changes)
 	return nil
 }
@@ -116,7 +117,7 @@ func requeued(unpaid []int64) map[int64]payments.Progress {
 }
 
 // Record stores the progress of some members of a batch, by Seq, and appends an event for each. It passes over a member that has
-// ended, has left the batch, or has that progress already, so it may be repeated.
+// ended, is in doubt, has left the batch, or has that progress already, so it may be repeated.
 func (term *Term) Record(ctx context.Context, number int64, changes map[int64]payments.Progress) error {
 	for _, progress := range changes {
 		if err := checkMemberStatus(progress.Status); err != nil {
@@ -145,28 +146,32 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 }
 
 func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
-	if err := t.takeBackInstant(b, changes); err != nil {
-		return err
-	}
 	made := make([]change, 0, len(changes))
 	var orphans []int64
 	var delivered []claim
 	for i := range b.Members {
 		m := &b.Members[i]
 		next, isNamed := changes[m.Seq]
-		if isNamed && m.becomesOrphan(next) {
+		if isNamed && m.Progress.Status.Ended() && next.Status == payments.Queued { // No block of its source has it.
 			orphans = append(orphans, m.Seq)
 		}
-		if isNamed && !m.hasLeft() && !m.Progress.Status.Ended() && !isSameProgress(m.Progress, next) {
-			if next.Status == payments.Sending {
-				m.Dropped = m.lastNumber()
-			}
+		if isNamed && m.IsFollowed() && !isSameProgress(m.Progress, next) {
+			next = t.doubtVoid(b.Route, next)
 			m.Progress, made = next, append(made, change{m.Seq, next})
 			if b.Route >= SponsoredDeposits && m.WasDelivered() {
 				delivered = append(delivered, claim{b.Route.Source(), m.Sender, m.Ref})
 			}
 		}
 	}
+	if err := t.saveProgress(&b, made); err != nil {
+		return err
+	}
+	t.hastenRivals(b.Route, delivered)
+	return t.noteOrphans(orphans)
+}
+
+// saveProgress stores a batch in which some changes have been made, and announces those.
+func (t *session) saveProgress(b *Batch, made []change) error {
 	if err := t.loadSlots(mapped(made, func(c change) int64 { return c.seq })...); err != nil {
 		return err
 	}
@@ -180,26 +185,10 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 		}
 	}
 	t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
-		b.Number, t.endOf(&b), left, encodeRow(batchProgressFormat, &b))
-	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(&b), t.encodeEntries(&b))
+		b.Number, t.endOf(b), left, encodeRow(batchProgressFormat, b))
+	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(b), t.encodeEntries(b))
+	t.enrolDoubts(made)
 	t.announce(b.Number, made)
-	t.hastenRivals(b.Route, delivered)
-	return t.noteOrphans(orphans)
-}
-
-// takeBackInstant undoes the success of those members that no block will have, unless they are pruned. Unlike a transfer across the
-// bridge, an instant payment leaves nothing standing once a reorg has dropped it.
-func (t *session) takeBackInstant(b Batch, changes map[int64]payments.Progress) error {
-	for i := 0; i < len(b.Members) && b.Route == Instant; i++ {
-		if m := &b.Members[i]; m.Progress.Status == payments.Succeeded && changes[m.Seq].Status == payments.Queued {
-			if err := t.loadSlots(m.Seq); err != nil {
-				return err
-			}
-			if t.slot(m.Seq).stage != vacant {
-				m.Progress = payments.Progress{Status: payments.Sending}
-			}
-		}
-	}
 	return nil
 }
 
@@ -221,9 +210,6 @@ func (t *session) endOf(b *Batch) int64 {
 
 // A member that has gone back to its queue stays in the stored batch, but callers are not shown it.
 func (m Member) hasLeft() bool { return m.Progress.Status == payments.Queued }
-
-// lastNumber is that of the member's transfer when it was last seen in a block, or 0 if it never was.
-func (m Member) lastNumber() uint64 { return cmp.Or(m.Progress.Transfer.Number, m.Dropped) }
 
 func (b Batch) withoutLeavers() Batch {
 	b.Members = slices.DeleteFunc(b.Members, Member.hasLeft)

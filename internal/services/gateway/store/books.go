@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +17,8 @@ type Books struct {
 	PaymentsFrom, EntriesFrom time.Time
 	// UpgradedAt is when a database that had batches began to keep entries. Those that had ended by then have none.
 	UpgradedAt time.Time `json:",omitzero"`
+	// UncheckedUntil, unless it is zero, means that a reorg went deeper than all that is kept. It may have undone ends from before that time.
+	UncheckedUntil time.Time `json:",omitzero"`
 }
 
 // Booked is one ledger's part of the Books.
@@ -28,6 +29,8 @@ type Booked struct {
 	Nonces map[common.Address]uint64 `json:",omitempty"`
 	// Gaps are the blocks in which payments may have been sent that the database lost.
 	Gaps []Gap `json:",omitempty"`
+	// Forks are the blocks that a reorg may have replaced after they counted as final.
+	Forks []Gap `json:",omitempty"`
 }
 
 // Gap is a range of blocks.
@@ -40,19 +43,6 @@ func (b *Booked) widenGap(first, cut uint64) {
 	}
 	gap := &b.Gaps[len(b.Gaps)-1]
 	gap.First = min(gap.First, first)
-}
-
-// addGaps has the gaps cover some blocks. A cut shuts out linked batches, but a lost transaction with orders can still run after it.
-func (b *Booked) addGaps(blocks []uint64) {
-	for _, block := range blocks {
-		if !b.isLost(block) {
-			b.Gaps = append(b.Gaps, Gap{block, block})
-		}
-	}
-}
-
-func (b *Booked) isLost(block uint64) bool {
-	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.First <= block && block <= gap.Last })
 }
 
 // Cost is a transaction of one of the gateway's accounts.

@@ -37,11 +37,7 @@ type Entry struct {
 	Loss protocol.Amount // what a wind-down kept back
 }
 
-// hasFoundOrders reports whether a batch is of customers' orders that the ledger showed as paid already.
-func (b *Batch) hasFoundOrders() bool { return b.Route >= SponsoredDeposits && b.After == 0 }
-
-// movementOf also says whether statements count a member. An order that was found paid counts only if the gateway's own record of
-// paying it may have been lost.
+// movementOf also says whether statements count a member.
 func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	p := &m.Progress
 	moved := Movement{b.Route, m.Recipient == t.store.treasury, p.Status, p.Source.Block, p.Destination.Block}
@@ -50,10 +46,7 @@ func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	} else if p.Status == payments.Voided {
 		moved.EndedIn = p.AsOf.Block(moved.EndsOn()).Number
 	}
-	if p.Status == payments.Voided && p.Source == (payments.Tx{}) { // No block has an orphan leaving the treasury.
-		return moved, false
-	}
-	return moved, stageOf(p.Status).isOnLedger() && (!b.hasFoundOrders() || t.state.Books.Ledgers[b.Route.Source()].isLost(moved.SentIn))
+	return moved, stageOf(p.Status).isOnLedger() && p.Source != payments.Tx{} // No block has an orphan leaving the treasury.
 }
 
 func (t *session) encodeEntries(b *Batch) []byte {

@@ -107,12 +107,12 @@ type change struct {
 
 // batchProgressFormat is the rest of a batch. It is read after batchFormat.
 func batchProgressFormat(c *coder, b *Batch) {
-	hasDropped := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Dropped != 0 })
-	c.flag(&b.IsCarried, &hasDropped)
+	var hasNumbers bool // Up to schema 12, each member could have one more number.
+	c.flag(&b.IsCarried, &hasNumbers)
 	var series progressSeries
 	for i := range b.Members {
-		if series.next(c, &b.Members[i].Progress); hasDropped {
-			number(c, &b.Members[i].Dropped)
+		if series.next(c, &b.Members[i].Progress); hasNumbers {
+			number(c, new(uint64))
 		}
 	}
 }

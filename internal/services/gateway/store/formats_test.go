@@ -66,8 +66,9 @@ func TestFormatsKeepEveryField(t *testing.T) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
 		p.Request.Order.NewSince = time.Time{} // No request has it.
 	})
-	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.LostIn = 0, nil })
+	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.WasLost = 0, false })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})
+	checkFormat(t, checkpointFormat, func(one *Checkpoint) { one.Blocks[0].Time, one.Blocks[1].Time = 0, 0 })
 	checkFormat(t, costsFormat, func(*[]Cost) {})
 	checkFormat(t, holdingsFormat, func(*Holdings) {})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -47,11 +46,11 @@ func (s *Store) KnownSince(ctx context.Context) (time.Time, error) {
 
 // LostOrphans returns those of a ledger's orphans that may be the treasury's, and with which no stored payment has ended.
 func (s *Store) LostOrphans(ctx context.Context, side protocol.Side, orphans []client.Orphan) (lost []Found, _ error) {
-	left := paidAmong(slices.DeleteFunc(slices.Clone(orphans), func(o client.Orphan) bool { return side == protocol.Ashgrove && o.From != s.treasury }))
+	left := PaidAmong(slices.DeleteFunc(slices.Clone(orphans), func(o client.Orphan) bool { return side == protocol.Ashgrove && o.From != s.treasury }))
 	if len(left) == 0 {
 		return nil, nil
 	}
-	err := s.walkCrossing(ctx, side, 0, true, func(b Batch) bool {
+	err := s.walkCrossing(ctx, side, 0, func(b Batch) bool {
 		left.passOverEnded(side, b.Members)
 		return true
 	})
@@ -128,28 +127,4 @@ func (lost lostOrphans) check(c *candidate, made foundByTag) error {
 		return nil
 	}
 	return lost.doubt(c.Payment)
-}
-
-// Doubt says why a queued payment may have been delivered.
-type Doubt string
-
-// The doubts.
-const (
-	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
-	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
-)
-
-// EndDoubtful voids a queued payment, and asks for its note.
-func (s *Store) EndDoubtful(ctx context.Context, id ID, why Doubt) error {
-	return s.write(ctx, func(t *session) error {
-		p, _, err := t.get(id)
-		if err != nil || t.slot(p.Seq).stage != queued && t.slot(p.Seq).stage != deferred {
-			return err
-		}
-		reason := payments.Reason{Code: "void_unknown", Message: string(why) + " Ask the recipient before you pay again."}
-		if err := t.restoreOrphan(p, payments.Progress{Status: payments.Voided, Reason: reason}); err != nil {
-			return err
-		}
-		return t.noteOrphans([]int64{p.Seq})
-	})
 }

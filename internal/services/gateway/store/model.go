@@ -65,8 +65,6 @@ type Member struct {
 	Amount    protocol.Amount
 	Ref       common.Hash
 	Progress  payments.Progress
-	// Dropped is the number that its transfer had before a reorg took that back, or 0.
-	Dropped uint64
 }
 
 // Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.
@@ -82,8 +80,8 @@ type Batch struct {
 	Notes []byte
 	// IsCarried means that every member is in a final block of the source, so nothing is left to send.
 	IsCarried bool
-	// LostIn is for Seal. It has the blocks in which the gateway's own transactions, which the database has lost, paid some found orders.
-	LostIn []uint64
+	// WasLost is for Seal. It means that the gateway's own transactions, which the database has lost, have paid these orders.
+	WasLost bool
 }
 
 // Verdict defers or ends a queued payment.

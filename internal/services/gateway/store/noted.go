@@ -102,7 +102,7 @@ const reasonLost = "reason_lost"
 // restore brings a queued payment back to a fate other than wasAccepted, and returns why it is deferred, if it is.
 func (t *session) restore(p Payment, was fate) (payments.Reason, error) {
 	if end, isOrphan := orphanEnds[was]; isOrphan {
-		return payments.Reason{}, t.restoreOrphan(p, end)
+		return payments.Reason{}, t.sealAlone(p, end)
 	}
 	verdict := was.verdict(p.Seq, timeOf(t.now))
 	return verdict.Reason, t.judge([]Verdict{verdict})

@@ -12,7 +12,7 @@ import (
 
 // orphanEnds has the end of each such fate.
 var orphanEnds = map[fate]payments.Progress{
-	wasSucceededOrphan: {Status: payments.Succeeded},
+	wasSucceededOrphan: Erased.On(payments.Progress{Status: payments.Succeeded}), // Its note does not say whether its delivery stands.
 	wasRefundedOrphan:  {Status: payments.Refunded, Reason: payments.Reason{Code: reasonLost, Message: lostOrphan}},
 	wasPaidOrphan:      {Status: payments.Voided, Reason: payments.Reason{Code: "void_paid", Message: lostOrphan}},
 	wasOwedOrphan:      {Status: payments.Voided, Reason: payments.Reason{Code: "void_owed", Message: lostOrphan}},
@@ -21,14 +21,6 @@ var orphanEnds = map[fate]payments.Progress{
 }
 
 const lostOrphan = "It ended so, and a reorg dropped it from its source. The database has since lost its transactions."
-
-// becomesOrphan reports whether a change shows that a member has ended, and is in no block of its source.
-func (m Member) becomesOrphan(next payments.Progress) bool {
-	if m.Progress.Status.Ended() {
-		return next.Status == payments.Queued
-	}
-	return !m.hasLeft() && next.Status == payments.Voided && next.Source == payments.Tx{}
-}
 
 // noteOrphans asks for the notes of those that are not pruned.
 func (t *session) noteOrphans(seqs []int64) error {
@@ -103,8 +95,8 @@ func (t *session) orphanFates(stored []Payment) (map[int64]fate, error) {
 	})
 }
 
-// restoreOrphan ends a queued payment, whose slot is loaded, in a batch of its own.
-func (t *session) restoreOrphan(p Payment, end payments.Progress) error {
+// sealAlone gives a queued payment, whose slot is loaded, an end or a doubt in a batch of its own.
+func (t *session) sealAlone(p Payment, end payments.Progress) error {
 	shown := t.store.present(p, t.store.claimOf(p).ref, end)
 	member := Member{Seq: p.Seq, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: end}
 	t.deleteVerdicts([]int64{p.Seq})

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -12,9 +13,6 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
-
-// lookBack is how many blocks deep a reorg is looked for. That is over four times the most confirmations that a lane can have.
-const lookBack = 400
 
 // likePayments is all that an entry shows of a payment. That of a burn names no sender.
 type likePayments struct {
@@ -34,17 +32,18 @@ func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link client.
 	return reading(ctx, s, func(t *session) (int64, error) { return t.batchAfter(side, link) })
 }
 
-// orphansLeft are those that no payment has been given, in order.
-type orphansLeft map[likePayments][]client.Orphan
+// PaidOrphans are orphans that reached their recipients, or are owed to them.
+type PaidOrphans map[likePayments][]client.Orphan
 
-func paidAmong(orphans []client.Orphan) orphansLeft {
-	left := orphansLeft{}
+// PaidAmong leaves out those that were refunded.
+func PaidAmong(orphans []client.Orphan) PaidOrphans {
+	paid := PaidOrphans{}
 	for _, o := range orphans {
-		if o.Outcome == protocol.Credited || o.Outcome == protocol.Parked { // One that was refunded has yet to reach its recipient.
-			left[likePayments{o.From, o.To, o.Amount}] = append(left[likePayments{o.From, o.To, o.Amount}], o)
+		if like := (likePayments{o.From, o.To, o.Amount}); o.Outcome == protocol.Credited || o.Outcome == protocol.Parked {
+			paid[like] = append(paid[like], o)
 		}
 	}
-	return left
+	return paid
 }
 
 // FirstUnsettled returns the first of a ledger's linked batches that has yet to be carried, or that follows a link. Its Number is 0 if there is none.
@@ -57,7 +56,7 @@ func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link cli
 	if err != nil {
 		return first, err
 	}
-	err = s.walkCrossing(ctx, side, min(cmp.Or(from, uncarried), uncarried), true, func(b Batch) bool {
+	err = s.walkCrossing(ctx, side, min(cmp.Or(from, uncarried), uncarried), func(b Batch) bool {
 		if b.Link != (client.Link{}) {
 			first = b
 		}
@@ -82,144 +81,96 @@ func (s *Store) firstUncarried(ctx context.Context, side protocol.Side) (int64, 
 	}
 }
 
-// EndOrphans voids the treasury's payments that were carried out before a reorg dropped them. Those are in the batches from some number on,
-// and are not among the references that the chain had paid by the repair. It may be repeated.
+// DoubtOrphans puts the treasury's payments in doubt that are like an orphan, and that the source lacks. Those are in the batches from some
+// number on, and are not among the references that the chain had paid by the repair. It may be repeated.
 //
 // SECURITY: the gateway need not have seen a delivery, and takes back any status but an end once the source lacks the payment.
-func (s *Store) EndOrphans(ctx context.Context, side protocol.Side, first int64, isPaid map[common.Hash]bool, orphans client.Orphans) error {
-	return s.endOrphans(ctx, side, first, orphans, func(b *Batch, m *Member) bool {
-		return b.Link != client.Link{} && !isPaid[m.Ref] && m.Progress.Source.Block <= orphans.RepairedAt
-	})
-}
-
-// EndOrphanedOrders is EndOrphans for those of a batch's orders that are in no block.
-func (s *Store) EndOrphanedOrders(ctx context.Context, side protocol.Side, batch int64, seqs []int64, orphans client.Orphans) error {
-	return s.endOrphans(ctx, side, batch, orphans, func(b *Batch, m *Member) bool { return b.Number == batch && slices.Contains(seqs, m.Seq) })
-}
-
-func (s *Store) endOrphans(ctx context.Context, side protocol.Side, first int64, orphans client.Orphans, isDropped func(*Batch, *Member) bool) error {
-	if len(orphans.List) == 0 {
-		return nil
-	}
-	select {
-	case s.endingOrphans <- struct{}{}:
-		defer func() { <-s.endingOrphans }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	left := paidAmong(orphans.List)
-	var dropped []Batch
-	err := s.walkCrossing(ctx, side, first, true, func(b Batch) bool {
-		if b.After >= orphans.RepairedAt {
+func (s *Store) DoubtOrphans(ctx context.Context, side protocol.Side, first int64, isPaid map[common.Hash]bool, orphans client.Orphans) error {
+	paid := PaidAmong(orphans.List)
+	var failure error
+	err := s.walkCrossing(ctx, side, first, func(b Batch) bool {
+		if b.Link == (client.Link{}) {
+			return true
+		} else if b.After >= orphans.RepairedAt {
 			return false
 		}
-		left.passOverEnded(side, b.Members)
-		if b.Members = slices.DeleteFunc(b.Members, func(m Member) bool { return !isDropped(&b, &m) || !left.mayHave(side, &m) }); len(b.Members) > 0 {
-			dropped = append(dropped, b)
-		}
-		return true
+		failure = s.doubtLike(ctx, b, paid, func(m *Member) bool { return !isPaid[m.Ref] && m.Progress.Source.Block <= orphans.RepairedAt })
+		return failure == nil
 	})
-	if err != nil || len(dropped) == 0 {
+	return cmp.Or(err, failure)
+}
+
+// DoubtOrphanedOrders is DoubtOrphans for those of a batch's orders that are in no block.
+func (s *Store) DoubtOrphanedOrders(ctx context.Context, number int64, seqs []int64, orphans []client.Orphan) error {
+	b, err := s.Batch(ctx, number)
+	if err != nil {
 		return err
 	}
-	err = s.walkCrossing(ctx, side, first-1, false, func(b Batch) bool {
-		left.passOverEnded(side, b.Members)
-		isFound := b.hasFoundOrders() || b.Route < SponsoredDeposits && b.Link == client.Link{} // Its After does not date it.
-		return isFound || b.After+lookBack >= dropped[0].After
-	})
-	for i := 0; i < len(dropped) && err == nil; i++ {
-		changes := left.giveTo(side, dropped[i].Members)
-		err = s.write(ctx, func(t *session) error { return t.update(dropped[i].Number, false, changes) })
+	return s.doubtLike(ctx, b, PaidAmong(orphans), func(m *Member) bool { return slices.Contains(seqs, m.Seq) })
+}
+
+func (s *Store) doubtLike(ctx context.Context, b Batch, paid PaidOrphans, isDropped func(*Member) bool) error {
+	changes := map[int64]payments.Progress{}
+	for i := range b.Members {
+		m := &b.Members[i]
+		if doubt, isLike := paid.Doubt(b.Route, m); isLike && m.IsFollowed() && isDropped(m) {
+			changes[m.Seq] = doubt
+		}
 	}
-	return err
+	if len(changes) == 0 {
+		return nil
+	}
+	return s.write(ctx, func(t *session) error { return t.update(b.Number, false, changes) })
+}
+
+// Doubt returns the progress of a member that its source lacks, if it is like any of the orphans. No ledger says which payment an orphan was.
+func (paid PaidOrphans) Doubt(route Route, m *Member) (doubt payments.Progress, isLike bool) {
+	alike := paid.Like(route, m)
+	if len(alike) == 0 {
+		return doubt, false
+	}
+	doubt.Status = payments.Sending
+	if !slices.ContainsFunc(alike, func(o client.Orphan) bool { return o.Tx != alike[0].Tx }) {
+		doubt.Destination.Hash = alike[0].Tx
+	}
+	return Doubt(fmt.Sprintf("Its source does not have it, and a repair has let stand %d like transfers that the source does not have either.", len(alike))).On(doubt), true
+}
+
+// Like returns the orphans that have a member's sender, recipient and amount.
+func (paid PaidOrphans) Like(route Route, m *Member) []client.Orphan {
+	return paid[likeOf(route.Source(), m)]
 }
 
 // walkCrossing visits the batches whose payments cross the bridge from a ledger, from a number on, until visit returns false.
-func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int64, isUp bool, visit func(Batch) bool) error {
-	return s.walk(ctx, number, isUp, func(b Batch) bool { return b.Route.Source() != side || b.Route == Instant || visit(b) })
-}
-
-// WalkLastInstant visits the carried batches of instant payments at the end of Brindle's chain, newest first, until visit returns false.
-func (s *Store) WalkLastInstant(ctx context.Context, visit func(Batch) bool) error {
-	var newest uint64
-	return s.walk(ctx, math.MaxInt64, false, func(b Batch) bool {
-		if b.Route.Source() != protocol.Brindle || b.Link == (client.Link{}) || !b.IsCarried {
-			return true
-		}
-		newest = max(newest, b.After)
-		return b.After+lookBack >= newest && (b.Route != Instant || visit(b))
-	})
-}
-
-func (s *Store) walk(ctx context.Context, number int64, isUp bool, visit func(Batch) bool) error {
-	query, step := "SELECT number FROM gateway_batches WHERE number >= $1 ORDER BY number LIMIT 1", int64(1)
-	if !isUp {
-		query, step = "SELECT number FROM gateway_batches WHERE number <= $1 ORDER BY number DESC LIMIT 1", -1
-	}
+func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int64, visit func(Batch) bool) error {
 	for {
 		b, err := reading(ctx, s, func(t *session) (none Batch, _ error) {
-			next, err := column[int64](t, query, number)
+			next, err := column[int64](t, "SELECT number FROM gateway_batches WHERE number >= $1 ORDER BY number LIMIT 1", number)
 			if err != nil || len(next) == 0 {
 				return none, err
 			}
 			return t.batch(next[0])
 		})
-		if err != nil || b.Number == 0 || !visit(b) {
+		if err != nil || b.Number == 0 || b.Route.Source() == side && b.Route != Instant && !visit(b) {
 			return err
 		}
-		number = b.Number + step
+		number = b.Number + 1
 	}
-}
-
-func (left orphansLeft) mayHave(side protocol.Side, m *Member) bool {
-	return !m.hasLeft() && !m.Progress.Status.Ended() && len(left[likeOf(side, m)]) > 0
 }
 
 // passOverEnded removes the orphans with which some of the members have ended already.
 //
 // SECURITY: an orphan's delivery may also have had an equal payment that the source has kept.
-func (left orphansLeft) passOverEnded(side protocol.Side, members []Member) {
+func (paid PaidOrphans) passOverEnded(side protocol.Side, members []Member) {
 	for i := range members {
 		m := &members[i]
 		like := likeOf(side, m)
 		mayBe := func(o client.Orphan) bool {
-			number := m.Progress.Transfer.Number // One that giveTo has ended has none.
+			number := m.Progress.Transfer.Number // One that was settled has none.
 			return m.Progress.Status.Ended() && o.Tx == m.Progress.Destination.Hash && (number == 0 || number > o.Kept)
 		}
-		at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return mayBe(o) && o.Number == m.lastNumber() })
-		if at < 0 {
-			at = slices.IndexFunc(left[like], mayBe)
-		}
-		if at >= 0 {
-			left[like] = slices.Delete(left[like], at, at+1)
+		if at := slices.IndexFunc(paid[like], mayBe); at >= 0 {
+			paid[like] = slices.Delete(paid[like], at, at+1)
 		}
 	}
-}
-
-// giveTo ends the first of like members, since those share a lane and were carried out in order.
-//
-// SECURITY: a burn that the gateway has not seen under an orphan's number may or may not be that orphan. It is neither called paid nor sent again.
-func (left orphansLeft) giveTo(side protocol.Side, members []Member) map[int64]payments.Progress {
-	changes := map[int64]payments.Progress{}
-	for i := range members {
-		m := &members[i]
-		like := likeOf(side, m)
-		at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return o.Number == m.lastNumber() })
-		isOwn := at >= 0 || side == protocol.Ashgrove
-		if at < 0 {
-			at = slices.IndexFunc(left[like], func(o client.Orphan) bool { return isOwn || !o.IsEarlier })
-		}
-		if at < 0 {
-			continue
-		}
-		o, why := left[like][at], payments.Reason{Code: "void_paid", Message: "It was carried out, and then a reorg dropped it from its source. A repair has let that stand."}
-		if left[like] = slices.Delete(left[like], at, at+1); !isOwn {
-			why = payments.Reason{Code: "void_unknown", Message: "A repair has let stand a payout of this amount to this recipient, and no ledger says whose it was. " +
-				"The treasury has kept the tokens. Ask the recipient before you pay again."}
-		} else if o.Outcome == protocol.Parked {
-			why.Code = "void_owed"
-		}
-		changes[m.Seq] = payments.Progress{Status: payments.Voided, Reason: why, Destination: payments.Tx{Hash: o.Tx}}
-	}
-	return changes
 }

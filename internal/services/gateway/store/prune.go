@@ -15,14 +15,19 @@ const (
 )
 
 // Prune deletes the payments that ended longer ago than a retention, with their batches and events.
-// It keeps their keys, and what a webhook has yet to receive.
+// It keeps their keys, the payments in doubt, and what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 	err := s.writeWhile(ctx, func(t *session) (bool, error) {
 		if hasMore, err := t.redate(); hasMore || err != nil {
 			return hasMore, err
 		}
-		return t.prune(t.longerAgoThan(retention))
+		// SECURITY: an end that has not been compared with the ledgers since its retention passed may have been erased by a reorg.
+		checkedAt, err := t.lastCheck()
+		if err != nil {
+			return false, err
+		}
+		return t.prune(min(t.longerAgoThan(retention), checkedAt-retention.Microseconds()))
 	})
 	if err != nil {
 		return err
@@ -54,7 +59,7 @@ func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 		}
 	}
 	// Events name payments, and both name batches.
-	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneEras, t.ageFound} {
+	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneCheckpoints, t.pruneEras, t.ageFound} {
 		if hasDeleted, err := step(before); hasDeleted || err != nil {
 			return hasDeleted, err
 		}
@@ -95,7 +100,10 @@ func (t *session) prunePayments(before int64) (bool, error) {
 		t.state.Books.PaymentsFrom = laterOf(t.state.Books.PaymentsFrom, p.ended)
 		p.ended, p.isChanged = 0, true // A recovery may have reopened all of its payments that had ended.
 	}
-	if err := t.keepKeys(seqs); err != nil {
+	if seqs, err = t.withoutDoubted(seqs); err == nil {
+		err = t.keepKeys(seqs)
+	}
+	if err != nil {
 		return false, err
 	}
 	members := map[int64]int{}

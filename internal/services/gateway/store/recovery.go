@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -108,6 +110,20 @@ func (s *Store) Reopen(ctx context.Context, id ID) error {
 			t.exec("DELETE FROM gateway_verdicts WHERE seq = $1", p.Seq)
 		}
 		return err
+	})
+}
+
+// ErrLimitsClosed leaves its request's key free, so that a lost request can be sent again tomorrow.
+var ErrLimitsClosed = fmt.Errorf("%w: the database lost data today, so the gateway cannot tell what is left of this API key's daily limit; "+
+	"repeat the request after midnight UTC, or ask the operator for `trestle gateway recover --open-limits`", payments.Unavailable)
+
+// CloseLimits says whether the daily limits are closed for the rest of the day. No ledger says which API key made a lost payment.
+func (s *Store) CloseLimits(ctx context.Context, isClosed bool) error {
+	return s.write(ctx, func(t *session) error {
+		if t.state.ClosedDay = 0; isClosed {
+			t.state.ClosedDay = dayOf(t.now)
+		}
+		return nil
 	})
 }
 

@@ -53,6 +53,8 @@ type state struct {
 	Latest int64
 	Eras   []era `json:",omitempty"`
 
+	ClosedDay int64 `json:",omitzero"` // on which no daily limit has room, because a loss has made its spending unknown
+
 	Day      int64               // since 1970, in UTC
 	Spent    map[string]Spending // on that day, by the name of the API key
 	Leases   map[string]lease

@@ -2,7 +2,6 @@ package treasury_test
 
 import (
 	"io"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,20 +37,16 @@ func TestARecoveryEndsThoughAQueuedPaymentIsOlderThanARepairWhoseLogsAreGone(t *
 		link.PruneLogs()
 		config := recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, PayQueued: true, NewSince: time.Now(), Out: io.Discard}
 		must.Get(db.Accept(t.Context(), fresh))
-		if err := recovery.Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "--cancel") {
-			t.Errorf("without a decision on the old payment, the recovery returns %v", err)
-		}
-		config.Cancel = []string{old[0].Key}
 		must.NoError(t, recovery.Run(t.Context(), config))
 		db.Close()
 		p := l.StartPayer(t, folder, dollar)
-		p.Await(payments.Voided, "void_unknown", old...)
+		p.SettleAsPaid(old[0])
 		p.Await(payments.Succeeded, "", fresh...)
 		p.ExpectHolds(shop, 2*dollar, dollar)
 	})
 }
 
-func TestAPaymentThatARecoveryVoidedIsVoidedAgainAfterAnotherLoss(t *testing.T) {
+func TestAPaymentThatWasSettledAsVoidedIsVoidedAgainAfterAnotherLoss(t *testing.T) {
 	for name, isListed := range map[string]bool{"by --cancel": true, "by --pay-queued": false} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
@@ -63,6 +58,10 @@ func TestAPaymentThatARecoveryVoidedIsVoidedAgainAfterAnotherLoss(t *testing.T) 
 					config = recovery.Config{Cancel: []string{alike[0].Key}}
 				}
 				must.NoError(t, recoverWith(t, l, folder, config, alike...))
+				settling := l.StartPayer(t, folder, dollar)
+				must.NoError(t, settling.Settle(settling.AwaitDoubt(payments.Sending, alike[0].Key).ID, "voided"))
+				time.Sleep(10 * time.Second)
+				settling.Kill()
 
 				folder = t.TempDir()
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{NewSince: repaired}))
@@ -94,7 +93,7 @@ func TestALostOrderThatAnotherRelayedDoesNotFailOnceTheRetentionHasPassed(t *tes
 		must.NoError(t, p.Store.Prune(t.Context(), time.Second))
 		order.Refusal = payments.OrderExpired
 		p.Accept(order)
-		p.Await(payments.Voided, "void_unknown", order)
+		p.SettleAsPaid(order)
 		p.ExpectHolds(shop, dollar, 0)
 	})
 }

@@ -25,7 +25,7 @@ func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
 	}{
 		"undelivered":            {false, false, payments.Failed, store.OrderExpired, 0},
 		"undelivered, restarted": {true, false, payments.Failed, store.OrderExpired, 0},
-		"delivered":              {true, true, payments.Voided, "void_paid", dollar},
+		"delivered":              {true, true, payments.Sending, store.InDoubt, dollar},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {

@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,7 +8,6 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -42,7 +40,7 @@ func TestAnOrphanIsNotTakenForAnEqualPaymentOfItsDelivery(t *testing.T) {
 		govern(l, repairAndResume)
 
 		p = l.StartPayer(t, folder, dollar)
-		p.Await(payments.Voided, "void_paid", both[1])
+		p.SettleAsPaid(both[1])
 		p.ExpectHolds(shop, 2*dollar, 0)
 	})
 }
@@ -53,7 +51,7 @@ func TestARecoverySettlesAPaymentThatWasDeliveredAndThenDropped(t *testing.T) {
 		end   payments.Progress
 	}{
 		"an instant one": {store.Instant, payments.Progress{Status: payments.Succeeded}},
-		"a deposit":      {store.Deposits, payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: "void_paid"}}},
+		"a deposit":      {store.Deposits, payments.Progress{Status: payments.Sending, Reason: payments.Reason{Code: store.InDoubt}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
@@ -96,7 +94,7 @@ func TestALostOrderIsNotSentAgainToEndsThatWouldTakeItAfterARepair(t *testing.T)
 		l.Sleep(24 * time.Hour)
 		time.Sleep(2 * gatewaytest.AshgroveBlockTime)
 		p = l.StartSponsor(t, folder, nil)
-		p.Await(payments.Voided, "void_unknown", lost)
+		p.SettleAsPaid(lost)
 		p.ExpectHolds(shop, 3*dollar, 0)
 	})
 }
@@ -120,74 +118,6 @@ func TestARecoveryDoesNotCancelAPaymentThatItsLedgerReferenceHasMade(t *testing.
 	})
 }
 
-func TestAnInstantPaymentThatWasDroppedAfterItSucceededIsMadeAgain(t *testing.T) {
-	for name, isRecovered := range map[string]bool{"after the pause of a repair": false, "after a recovery": true} {
-		t.Run(name, func(t *testing.T) {
-			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				folder := t.TempDir()
-				p := l.StartPayer(t, folder, 10*dollar)
-				payOne(p, "first", store.Instant)
-				dropped := payOne(p, "dropped", store.Instant)
-				if !isRecovered {
-					payOne(p, "released", store.Burns)
-				}
-				p.Kill()
-				if dropFrom(l, protocol.Brindle, dropped.Source.Block); isRecovered {
-					must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
-				} else {
-					govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
-					p = l.StartPayer(t, folder, 10*dollar)
-					time.Sleep(time.Minute)
-					p.Kill()
-					govern(l, repairAndResume)
-				}
-				p = l.StartPayer(t, folder, 10*dollar)
-				payOne(p, "later", store.Instant)
-				again := p.Await(payments.Succeeded, "", some("dropped", 1, store.Instant, shop, dollar)...)
-				if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar || again.Source == dropped.Source {
-					t.Errorf("the recipient has %s, and the payment is %+v", has, again.Progress)
-				}
-			})
-		})
-	}
-}
-
-func TestABackupFromBeforeAnInstantPaymentWasErasedHasItMadeOnce(t *testing.T) {
-	for name, isMadeAgain := range map[string]bool{"lost in the pause": false, "lost once it is made again": true} {
-		t.Run(name, func(t *testing.T) {
-			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				live, backup := t.TempDir(), t.TempDir()
-				p := l.StartPayer(t, live, 10*dollar)
-				payOne(p, "first", store.Instant)
-				dropped := payOne(p, "dropped", store.Instant)
-				payOne(p, "released", store.Burns)
-				time.Sleep(10 * time.Second)
-				p.Kill()
-				must.NoError(t, os.CopyFS(backup, os.DirFS(live)))
-				dropFrom(l, protocol.Brindle, dropped.Source.Block)
-				govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
-				p = l.StartPayer(t, live, 10*dollar)
-				time.Sleep(time.Minute)
-				if govern(l, func(w *audittest.World) { w.Repair() }); isMadeAgain {
-					govern(l, (*audittest.World).Resume)
-					payOne(p, "dropped", store.Instant)
-				}
-				p.Kill()
-				must.NoError(t, recoverWith(t, l, backup, recovery.Config{PayQueued: true}))
-				if !isMadeAgain {
-					govern(l, (*audittest.World).Resume)
-				}
-				p = l.StartPayer(t, backup, 10*dollar)
-				payOne(p, "later", store.Instant)
-				again := payOne(p, "dropped", store.Instant)
-				if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar || again.Source == dropped.Source {
-					t.Errorf("the recipient has %s, and the payment is %+v", has, again.Progress)
-				}
-			})
-		})
-	}
-}
-
 func TestARecoveryMeetsABatchThatAReorgHasMovedToAnEarlierBlock(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		folder := t.TempDir()
@@ -206,7 +136,7 @@ func TestARecoveryMeetsABatchThatAReorgHasMovedToAnEarlierBlock(t *testing.T) {
 		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
 		p = l.StartPayer(t, folder, 10*dollar)
 		payOne(p, "later", store.Instant)
-		payOne(p, "moved", store.Instant)
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Succeeded, some("moved", 1, store.Instant, shop, dollar)[0].Key).ID, "succeeded"))
 		if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != 3*dollar {
 			t.Errorf("three payments of a dollar gave the recipient %s", has)
 		}

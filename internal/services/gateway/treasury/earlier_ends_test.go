@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -30,12 +28,13 @@ func TestAPaymentWhoseCopyARepairVoidedSucceedsAgainAfterALoss(t *testing.T) {
 		govern(l, repairAndResume)
 		p, copied := recovered(t, l), some("copied", 1, store.Deposits, shop, dollar)
 		p.Accept(copied...)
-		time.Sleep(time.Minute)
-		var found error
-		if got := must.Get(p.Store.Get(t.Context(), store.IDOf(copied[0].Key))); got.Status != payments.Succeeded {
-			found = fmt.Errorf("it is %s %s", got.Status, got.Reason.Code)
+		listed := p.AwaitDoubt(payments.Sent, copied[0].Key)
+		if err := p.Settle(listed.ID, recovery.Unpaid); err == nil || listed.Shown.Reason.Code != "void_paid" {
+			t.Errorf("it is listed as %q, and paying it again gets %v", listed.Evidence(), err)
 		}
-		knownbug.Expect(t, "steward-5", "voided void_paid", found)
+		must.NoError(t, p.Settle(listed.ID, "succeeded"))
+		p.Await(payments.Succeeded, store.Settled, copied...)
+		p.ExpectHolds(shop, 0, 2*dollar)
 	})
 }
 

@@ -58,10 +58,10 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 		seen, end            payments.Progress
 		isQueuedInTheOldCopy bool
 	}{
-		"it had succeeded": {seen: payments.Progress{Status: payments.Succeeded}, end: payments.Progress{Status: payments.Succeeded}},
+		"it had succeeded": {seen: payments.Progress{Status: payments.Succeeded}, end: payments.Progress{Status: payments.Succeeded, Reason: payments.Reason{Code: store.InDoubt}}},
 		"it was voided": {
 			payments.Progress{Status: payments.Sent, Reason: payments.Reason{Code: string(transfer.ForDepth)}},
-			payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: "void_paid"}}, true,
+			payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: "void_unknown"}}, true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,6 +70,8 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 				dropped := orphan(t, l, folder, c.seen.Status, c.seen.Reason.Code)
 				p := l.StartPayer(t, folder, dollar)
 				payOne(p, "later", store.Deposits)
+				status := map[bool]payments.Status{false: payments.Succeeded, true: payments.Sending}[c.isQueuedInTheOldCopy]
+				must.NoError(t, p.Settle(p.AwaitDoubt(status, dropped[0].Key).ID, recovery.Decision(c.end.Status)))
 				time.Sleep(time.Minute)
 				must.NoError(t, p.Store.Prune(t.Context(), time.Second))
 				expectKeptOut(t, p, dropped[0])
@@ -111,7 +113,7 @@ func TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair(t *testing.T) {
 		p.Kill()
 		govern(l, repairAndResume)
 		p = l.StartSponsor(t, folder, nil)
-		p.Await(payments.Voided, "void_unknown", orders[0])
+		p.SettleAsPaid(orders[0])
 		p.Await(payments.Failed, store.OrderExpired, orders[1])
 		p.ExpectHolds(shop, dollar, 0)
 	})

@@ -17,9 +17,9 @@ var forRepair = payments.Reason{
 	Message: "Its batch ran without it. It is sent again once both ledgers can be read and show that it was not delivered, which may take a repair of the bridge.",
 }
 
-// EndOrphans ends the payments that were delivered, dropped by a reorg, and let stand by a repair since some block. It returns the block of
+// DoubtOrphans puts the payments in doubt that may have been delivered, dropped by a reorg, and let stand by a repair since some block. It returns the block of
 // the last such repair, or 0. While a repair is due it returns client.ErrUnrepaired.
-func EndOrphans(ctx context.Context, nodes *client.Client, db *store.Store, side protocol.Side, sender common.Address, after uint64) (uint64, error) {
+func DoubtOrphans(ctx context.Context, nodes *client.Client, db *store.Store, side protocol.Side, sender common.Address, after uint64) (uint64, error) {
 	orphans, err := nodes.Orphans(ctx, side, sender, after)
 	if err != nil || len(orphans.List) == 0 {
 		return orphans.RepairedAt, err
@@ -32,17 +32,17 @@ func EndOrphans(ctx context.Context, nodes *client.Client, db *store.Store, side
 	if err != nil {
 		return 0, err
 	}
-	return orphans.RepairedAt, db.EndOrphans(ctx, side, first.Number, isPaid, orphans)
+	return orphans.RepairedAt, db.DoubtOrphans(ctx, side, first.Number, isPaid, orphans)
 }
 
-func (c *carrier) endOrphans(ctx context.Context, after uint64) (repairedAt uint64, _ error) {
-	return EndOrphans(ctx, c.config.Client, c.config.Store, c.side, c.config.Key.Address(), after)
+func (c *carrier) doubtOrphans(ctx context.Context, after uint64) (repairedAt uint64, _ error) {
+	return DoubtOrphans(ctx, c.config.Client, c.config.Store, c.side, c.config.Key.Address(), after)
 }
 
 // delivered is a batch's client.LinkedBatch.Delivered. It takes in each repair once.
 func (c *carrier) delivered(ctx context.Context, number int64, after, repairedAt uint64) (map[common.Hash]bool, error) {
 	if c.repairedAt.Load() != repairedAt {
-		taken, err := c.endOrphans(ctx, after)
+		taken, err := c.doubtOrphans(ctx, after)
 		if err != nil {
 			return nil, err
 		}
@@ -51,19 +51,19 @@ func (c *carrier) delivered(ctx context.Context, number int64, after, repairedAt
 	now, err := c.config.Store.Batch(ctx, number)
 	isDelivered := map[common.Hash]bool{}
 	for i := range now.Members {
-		isDelivered[now.Members[i].Ref] = now.Members[i].WasDelivered()
+		isDelivered[now.Members[i].Ref] = now.Members[i].WasDelivered() || now.Members[i].IsDoubted()
 	}
 	return isDelivered, err
 }
 
-// release calls done for a batch that ran without some payments, once it has ended those that a dropped copy of it had delivered.
+// release calls done for a batch that ran without some payments, once those are in doubt that a dropped copy of it may have delivered.
 //
 // SECURITY: only a repair says which those are. The others go back to their queue.
 func (c *carrier) release(term context.Context, after uint64, unpaid []int64, done func(unpaid []int64)) {
 	waiting, stop := context.WithCancel(term)
 	defer stop()
 	repeat(waiting, c.config.Log.With("task", "release", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
-		_, err := c.endOrphans(ctx, after)
+		_, err := c.doubtOrphans(ctx, after)
 		for _, seq := range unpaid {
 			if err != nil {
 				c.held.Store(seq, true)

@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"errors"
 	"io"
 	"math/big"
 	"testing"
@@ -64,9 +65,12 @@ func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 				}
 
 				p = l.StartPayer(t, folder, dollar)
+				if c.isRecovered { // Data that was lost could have had it sent.
+					must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, later[0].Key).ID, recovery.Unpaid))
+				}
 				p.Await(payments.Succeeded, "", later...)
 				p.ExpectHolds(shop, c.dollars, c.backed)
-				p.Await(payments.Voided, "void_paid", dropped...)
+				p.SettleAsPaid(dropped[0])
 			})
 		})
 	}
@@ -89,7 +93,7 @@ func TestADroppedBatchLeavesOutNoDeliveredPaymentBeforeTheRepair(t *testing.T) {
 		time.Sleep(time.Minute)
 		p.Kill()
 		govern(l, repairAndResume)
-		l.StartPayer(t, folder, 0).Await(payments.Voided, "void_paid", dropped...)
+		l.StartPayer(t, folder, 0).SettleAsPaid(dropped[0])
 	})
 }
 
@@ -117,7 +121,7 @@ func TestAnOrderWhoseDeliveryTheGatewayMissedIsNeitherRepeatedNorFailed(t *testi
 				p.Kill()
 				govern(l, repairAndResume)
 				p = l.StartSponsor(t, folder, nil)
-				p.Await(payments.Voided, "void_paid", order)
+				p.SettleAsPaid(order)
 				time.Sleep(20 * time.Second)
 				p.ExpectHolds(shop, dollar, 0)
 			})
@@ -194,29 +198,24 @@ func TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause(t *testing.T) {
 }
 
 func TestAnothersLikeBurnIsNotTakenForTheTreasurys(t *testing.T) {
-	for name, c := range map[string]struct {
-		before time.Duration
-		status payments.Status
-		reason string
-	}{
-		"as the batch is sealed": {0, payments.Voided, "void_unknown"},
-		"long before":            {5 * time.Minute, payments.Succeeded, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				folder, unsent := t.TempDir(), some("unsent", 1, store.Burns, shop, dollar)
-				govern(l, func(w *audittest.World) {
-					w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: shop, Amount: dollar}))
-				})
-				time.Sleep(c.before)
-				p := l.StartPayer(t, folder, dollar)
-				p.RefuseTransactions(true)
-				p.Accept(unsent...)
-				time.Sleep(3 * time.Second)
-				p.Kill()
-				govern(l, repairAndResume)
-				l.StartPayer(t, folder, dollar).Await(c.status, c.reason, unsent...)
-			})
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, unsent := t.TempDir(), some("unsent", 1, store.Burns, shop, dollar)
+		govern(l, func(w *audittest.World) {
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: shop, Amount: dollar}))
 		})
-	}
+		p := l.StartPayer(t, folder, dollar)
+		p.RefuseTransactions(true)
+		p.Accept(unsent...)
+		time.Sleep(3 * time.Second)
+		p.Kill()
+		govern(l, repairAndResume)
+		p = l.StartPayer(t, folder, dollar)
+		listed := p.AwaitDoubt(payments.Sending, unsent[0].Key)
+		if _, err := p.Store.Cancel(t.Context(), store.IDOf(unsent[0].Key)); len(listed.Like) != 1 || !errors.Is(err, store.ErrNotCancellable) {
+			t.Errorf("it is listed as %q, and a cancellation gets %v", listed.Evidence(), err)
+		}
+		must.NoError(t, p.Settle(listed.ID, recovery.Unpaid))
+		p.Await(payments.Succeeded, "", unsent...)
+		p.ExpectHolds(shop, 2*dollar, 0)
+	})
 }

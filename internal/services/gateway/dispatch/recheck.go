@@ -1,0 +1,131 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	recheckEvery = 2 * time.Second
+	// checkpointsAtOnce is how many are compared with the ledgers between two commits.
+	checkpointsAtOnce = 256
+)
+
+// errNewer means that some ends were seen at blocks which the branches have yet to reach.
+var errNewer = errors.New("they are for the next check")
+
+// Recheck puts each payment in doubt whose end the ledgers no longer show, however long ago it ended. Without a reorg that is deeper than
+// a lane waits, it only compares the hashes of some blocks. It keeps its progress if it is interrupted, and any program may call it.
+func Recheck(ctx context.Context, tracker *client.Tracker, db *store.Store) error {
+	branches, err := tracker.Branches(ctx)
+	if err != nil {
+		return err
+	}
+	checked, err := lastStanding(ctx, &branches, db)
+	for hasMore := true; hasMore && err == nil; {
+		var page []store.Ends
+		page, err = db.EndsAfter(ctx, checked.Event)
+		for i := 0; i < len(page) && err == nil; i++ {
+			if err = recheckEnds(ctx, tracker, &branches, db, page[i]); err == nil {
+				checked.Event = page[i].Event
+			}
+		}
+		if hasMore = len(page) == store.EndsAtOnce; errors.Is(err, errNewer) {
+			hasMore, err = false, nil
+		}
+		err = errors.Join(err, db.AddCheckpoint(ctx, store.Checkpoint{Event: checked.Event, Blocks: branches.Final}))
+	}
+	return err
+}
+
+// lastStanding returns the newest checkpoint whose blocks the ledgers have, or zero, and drops the later ones.
+func lastStanding(ctx context.Context, branches *client.Branches, db *store.Store) (none store.Checkpoint, _ error) {
+	for limit := 1; ; limit = checkpointsAtOnce {
+		page, err := db.Checkpoints(ctx, limit)
+		if len(page) < limit {
+			page = append(page, none)
+		}
+		i, stands := -1, false
+		for err == nil && !stands && i+1 < len(page) {
+			i++
+			stands, err = branches.Have(ctx, page[i].Blocks)
+		}
+		if err == nil && i > 0 {
+			err = db.DropCheckpoints(ctx, page[i], page[0])
+		}
+		if err != nil {
+			return none, err
+		} else if stands {
+			return page[i], nil
+		}
+	}
+}
+
+// recheckEnds asks the ledgers about those of some ends that were seen on a branch which a reorg has left.
+func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.Branches, db *store.Store, ends store.Ends) (err error) {
+	stands := map[transfer.AsOf]bool{}
+	for seq := range ends.BySeq {
+		stands[ends.BySeq[seq].AsOf] = false
+	}
+	for asOf := range stands {
+		blocks := [...]transfer.Block{asOf.Block(protocol.Ashgrove), asOf.Block(protocol.Brindle)}
+		if !branches.Reach(blocks) {
+			return errNewer
+		} else if stands[asOf], err = branches.Have(ctx, blocks); err != nil {
+			return err
+		}
+	}
+	if maps.DeleteFunc(ends.BySeq, func(_ int64, end payments.Progress) bool { return stands[end.AsOf] }); len(ends.BySeq) == 0 {
+		return nil
+	}
+	batch, err := db.Batch(ctx, ends.Batch)
+	if err != nil {
+		return err
+	}
+	batch.Members = slices.DeleteFunc(batch.Members, func(m store.Member) bool { return ends.BySeq[m.Seq].Status == "" })
+	shown, err := Look(ctx, tracker, batch)
+	if err != nil {
+		return err
+	}
+	for i := range shown {
+		seq := batch.Members[i].Seq
+		if now, end := &shown[i], ends.BySeq[seq]; now.Status == end.Status && now.Source == end.Source && now.Destination == end.Destination {
+			delete(ends.BySeq, seq)
+		}
+	}
+	if len(ends.BySeq) == 0 {
+		return nil
+	}
+	return db.DoubtEnds(ctx, ends.Batch, ends.BySeq)
+}
+
+// Look returns what the ledgers now show of each of a batch's members. One that is in no block is Sending.
+func Look(ctx context.Context, tracker *client.Tracker, batch store.Batch) ([]payments.Progress, error) {
+	batch.After = 0 // A deep reorg can move a batch to before the block at which it was planned.
+	tracked, least := trackedOf(batch, batch.Members, nil)
+	shown := make([]payments.Progress, len(tracked))
+	_, err := tracker.Track(ctx, batch.Route.Source(), least, tracked, nil, func(i int, t *transfer.Transfer) { shown[i] = progressOf(t) })
+	return shown, err
+}
+
+func (l *leader) recheck(ctx context.Context) error {
+	failure := Recheck(ctx, l.tracker, l.options.Store)
+	count, err := l.options.Store.CountDoubts(ctx)
+	if err == nil {
+		l.metrics.doubts.WithLabelValues().Set(float64(count))
+		if count > l.doubts {
+			l.options.Log.Error("payments are in doubt, and wait for you; `trestle gateway doubts` lists them", "count", count)
+		}
+		l.doubts = count
+	}
+	return errors.Join(failure, err)
+}

@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+// Doubt is a payment that is in doubt, and what the ledgers show of it.
+type Doubt struct {
+	payments.Payment
+	// Shown is its transfer as the ledgers have it now. The status is Sending if no block has it.
+	Shown payments.Progress
+	// MayRun means that a transaction which the gateway has signed can still make it.
+	MayRun bool
+	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
+	Like   []client.Orphan
+	Unread error
+}
+
+// Evidence puts what the ledgers show in words.
+func (d *Doubt) Evidence() string {
+	text := "in no block"
+	if d.Shown.Status != payments.Sending {
+		text = strings.TrimSpace(fmt.Sprintf("%s %s", d.Shown.Status, d.Shown.Reason.Code)) + ", from transaction " + d.Shown.Source.Hash.Hex()
+		if d.Shown.Destination != (payments.Tx{}) {
+			text += " to " + d.Shown.Destination.Hash.Hex()
+		}
+		return text
+	} else if d.MayRun {
+		text += ", but its batch may still run"
+	}
+	const mostNamed = 10
+	switch {
+	case d.Speed == payments.Instant:
+	case d.Unread != nil:
+		text += "; cannot tell whether it was delivered: " + d.Unread.Error()
+	case len(d.Like) == 0:
+		text += "; no repair has let a like transfer stand"
+	default:
+		text += fmt.Sprintf("; like transfers that a repair has let stand: %d, delivered in", len(d.Like))
+		for _, o := range d.Like[:min(len(d.Like), mostNamed)] {
+			text += " " + o.Tx.Hex()
+		}
+	}
+	return text
+}
+
+// Doubts compares the database's ends with the ledgers, and then visits every payment that is in doubt.
+func Doubts(ctx context.Context, config Config, visit func(*Doubt) error) error {
+	return config.eachDoubted(ctx, func(_ store.Batch, doubts []Doubt) (err error) {
+		for i := 0; i < len(doubts) && err == nil; i++ {
+			err = visit(&doubts[i])
+		}
+		return err
+	})
+}
+
+// evidence is what one ledger shows of all doubts.
+type evidence struct {
+	orphans store.PaidOrphans
+	unread  error
+	// undecided is the number of the first batch that the treasury's chain has not passed in a final block, or 0 if that is unknown.
+	undecided int64
+}
+
+func (c Config) readEvidence(ctx context.Context, side protocol.Side) (e evidence, _ error) {
+	ends, err := c.Client.ChainEnds(ctx, side, c.Key.Address())
+	if err != nil {
+		return e, err
+	}
+	orphans, unread := c.Client.OrphansSince(ctx, side, time.Time{})
+	if _, due := c.Client.Orphans(ctx, side, c.Key.Address(), ends.Last.Block); errors.Is(due, client.ErrUnrepaired) { // Nobody may have paused yet.
+		unread = due
+	}
+	e.orphans, e.unread = store.PaidAmong(orphans), unread
+	e.undecided, err = c.Store.BatchAfter(ctx, side, ends.Final[protocol.Lanes-1].Hash)
+	return e, err
+}
+
+func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt) error) (err error) {
+	var of [len(protocol.Sides)]evidence
+	for _, side := range protocol.Sides { // SECURITY: the chains are read first, so the tracker sees all that their final links have paid.
+		if of[side], err = c.readEvidence(ctx, side); err != nil {
+			return err
+		}
+	}
+	tracker := c.Client.NewTracker()
+	advance := func() error {
+		return errors.Join(tracker.Advance(ctx, protocol.Ashgrove), tracker.Advance(ctx, protocol.Brindle))
+	}
+	if err := advance(); err != nil {
+		return err
+	}
+	if err := dispatch.Recheck(ctx, tracker, c.Store); err != nil {
+		return fmt.Errorf("compare the payments' ends with the ledgers: %w", err)
+	}
+	for after := int64(0); ; {
+		page, last, err := c.Store.Doubts(ctx, after)
+		if after = last; err != nil || len(page) == 0 {
+			return err
+		}
+		for _, one := range page {
+			if err := advance(); err != nil {
+				return err
+			}
+			shown, err := dispatch.Look(ctx, tracker, one.Batch)
+			if err == nil {
+				err = visit(one.Batch, of[one.Route.Source()].about(one, shown))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (e *evidence) about(one store.Doubted, shown []payments.Progress) []Doubt {
+	// A batch without a link was sealed after a cut, which has shut out whatever was signed for its payments.
+	mayRun := e.undecided == 0 || one.Link != client.Link{} && (e.undecided <= one.Number || !one.IsCarried)
+	doubts := make([]Doubt, len(shown))
+	for i := range doubts {
+		d := &doubts[i]
+		d.Payment, d.Shown, d.MayRun = one.Payments[i], shown[i], mayRun && !one.Payments[i].Sponsored
+		if one.Route != store.Instant {
+			d.Like, d.Unread = e.orphans.Like(one.Route, &one.Members[i]), e.unread
+		}
+	}
+	return doubts
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Checkpoint says that the ends of all events up to one are true of any branches that have its blocks. The newest one that the ledgers
+// still have thus tells exactly which ends a reorg can have undone, however deep it was.
+type Checkpoint struct {
+	Event  int64
+	Blocks [len(protocol.Sides)]transfer.Block
+}
+
+// block orders the checkpoints of one event.
+func (one Checkpoint) block() int64 { return int64(one.Blocks[protocol.Brindle].Number) }
+
+func checkpointFormat(c *coder, one *Checkpoint) {
+	number(c, &one.Event)
+	for side := range one.Blocks {
+		number(c, &one.Blocks[side].Number)
+		c.array(one.Blocks[side].Hash[:])
+	}
+}
+
+// addFirstCheckpoint is for a database that had none. Its last events are compared with the ledgers, as many as one commit can count.
+func (t *session) addFirstCheckpoint() error {
+	const checkedRows = 100_000
+	before, err := column[int64](t, "SELECT last FROM gateway_events ORDER BY last DESC LIMIT 1 OFFSET $1", checkedRows)
+	t.saveCheckpoint(Checkpoint{Event: slices.Max(append(before, t.state.PrunedEvent))}, 0)
+	return err
+}
+
+func (t *session) saveCheckpoint(one Checkpoint, created int64) {
+	t.insert("gateway_checkpoints", []row{{[]int64{one.Event, one.block(), created}, encodeRow(checkpointFormat, &one)}},
+		"ON CONFLICT (event, block) DO UPDATE SET created = excluded.created, body = excluded.body")
+}
+
+// Checkpoints returns the newest ones, newest first.
+func (s *Store) Checkpoints(ctx context.Context, limit int) ([]Checkpoint, error) {
+	return reading(ctx, s, func(t *session) ([]Checkpoint, error) {
+		bodies, err := column[[]byte](t, "SELECT body FROM gateway_checkpoints ORDER BY event DESC, block DESC LIMIT $1", limit)
+		found := make([]Checkpoint, len(bodies))
+		for i := 0; i < len(bodies) && err == nil; i++ {
+			err = decode(checkpointFormat, bodies[i], &found[i])
+		}
+		return found, err
+	})
+}
+
+// AddCheckpoint stores one.
+func (s *Store) AddCheckpoint(ctx context.Context, one Checkpoint) error {
+	return s.write(ctx, func(t *session) error {
+		t.saveCheckpoint(one, t.now)
+		return nil
+	})
+}
+
+// DropCheckpoints deletes all that follow one, because a reorg has undone them up to the newest.
+func (s *Store) DropCheckpoints(ctx context.Context, before, newest Checkpoint) error {
+	return s.write(ctx, func(t *session) error {
+		t.exec("DELETE FROM gateway_checkpoints WHERE (event, block) > ($1, $2)", before.Event, before.block())
+		for side := range t.state.Books.Ledgers {
+			booked := &t.state.Books.Ledgers[side]
+			booked.Forks = append(booked.Forks, Gap{before.Blocks[side].Number + 1, newest.Blocks[side].Number})
+		}
+		if before.Event < t.state.PrunedEvent {
+			t.state.Books.UncheckedUntil = t.state.Books.PaymentsFrom
+		}
+		return nil
+	})
+}
+
+// lastCheck returns when the ends were last compared with the ledgers, or the present time if they never were.
+func (t *session) lastCheck() (int64, error) {
+	created, err := column[int64](t, "SELECT created FROM gateway_checkpoints ORDER BY event DESC, block DESC LIMIT 1")
+	return cmp.Or(append(created, t.now)...), err
+}
+
+// pruneCheckpoints keeps the newest one that precedes all events.
+func (t *session) pruneCheckpoints(before int64) (bool, error) {
+	var count, lastEvent, lastBlock int64
+	err := t.each(func(rows scanner) error {
+		var event, block, created int64
+		err := rows.Scan(&event, &block, &created)
+		if event <= t.state.PrunedEvent && created < before {
+			count, lastEvent, lastBlock = count+1, event, block
+		}
+		return err
+	}, "SELECT event, block, created FROM gateway_checkpoints ORDER BY event, block LIMIT $1", rowsAtOnce)
+	if err != nil || count < 2 {
+		return false, err
+	}
+	t.exec("DELETE FROM gateway_checkpoints WHERE (event, block) < ($1, $2)", lastEvent, lastBlock)
+	return true, nil
+}
+
+// Ends are those of one commit that rest on the ledgers' blocks.
+type Ends struct {
+	Event, Batch int64 // the last of the commit's events, and their batch
+	BySeq        map[int64]payments.Progress
+}
+
+// EndsAtOnce is the most commits that EndsAfter reads.
+const EndsAtOnce = 64
+
+// EndsAfter returns the ends of the first commits after an event.
+func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
+	return reading(ctx, s, func(t *session) (all []Ends, _ error) {
+		err := t.each(func(rows scanner) error {
+			one := Ends{BySeq: map[int64]payments.Progress{}}
+			var body []byte
+			var changes []change
+			if err := rows.Scan(&one.Event, &one.Batch, &body); err != nil {
+				return err
+			}
+			err := decode(changesFormat, body, &changes)
+			for i := range changes {
+				if c := &changes[i]; c.Status.Ended() && c.Source != (payments.Tx{}) && c.Reason.Code != InDoubt && c.Reason.Code != Settled {
+					one.BySeq[c.seq] = c.Progress
+				}
+			}
+			all = append(all, one)
+			return err
+		}, "SELECT last, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", event, EndsAtOnce)
+		return all, err
+	})
+}

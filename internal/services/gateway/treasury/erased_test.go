@@ -1,0 +1,188 @@
+package treasury_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func pauseBoth(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) }
+
+// makeGood settles an erased instant payment as unpaid, and checks that it never left its end, and that the shop then has some tokens.
+func makeGood(t *testing.T, p *gatewaytest.Payer, erased payments.Payment, total protocol.Amount) {
+	t.Helper()
+	listed := p.AwaitDoubt(payments.Succeeded, erased.IdempotencyKey)
+	if err := p.Settle(listed.ID, "voided"); err == nil || listed.Evidence() != "in no block" {
+		t.Errorf("it is listed as %q, and another end gets %v", listed.Evidence(), err)
+	}
+	must.NoError(t, p.Settle(listed.ID, recovery.Unpaid))
+	if err := p.Settle(listed.ID, recovery.Unpaid); !errors.Is(err, store.ErrNotInDoubt) {
+		t.Errorf("settling it again gets %v", err)
+	}
+	p.Await(payments.Succeeded, "", store.Submission{Payment: store.Payment{Key: "again-" + erased.ID}})
+	if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != total {
+		t.Errorf("the recipient has %s, and not %s", has, total)
+	}
+	hasEnded := false
+	for _, event := range must.Get(p.Store.Events(t.Context(), 0, 1_000)) {
+		if event.Payment.ID == erased.ID {
+			if hasEnded = hasEnded || event.Payment.Status.Ended(); hasEnded && event.Payment.Status != payments.Succeeded {
+				t.Errorf("after its end it was %s", event.Payment.Status)
+			}
+		}
+	}
+}
+
+func TestAnInstantPaymentThatWasDroppedAfterItSucceededIsListedAndKeepsItsEnd(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"after the pause of a repair": false, "after a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				p := l.StartPayer(t, folder, 10*dollar)
+				payOne(p, "first", store.Instant)
+				dropped := payOne(p, "dropped", store.Instant)
+				if !isRecovered {
+					payOne(p, "released", store.Burns)
+				}
+				p.Kill()
+				if dropFrom(l, protocol.Brindle, dropped.Source.Block); isRecovered {
+					must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+				} else {
+					govern(l, pauseBoth)
+					p = l.StartPayer(t, folder, 10*dollar)
+					time.Sleep(time.Minute)
+					p.Kill()
+					govern(l, repairAndResume)
+				}
+				p = l.StartPayer(t, folder, 10*dollar)
+				payOne(p, "later", store.Instant)
+				makeGood(t, p, dropped, 3*dollar)
+			})
+		})
+	}
+}
+
+func TestABackupFromBeforeAnInstantPaymentWasErasedHasItMadeOnce(t *testing.T) {
+	for name, isMadeAgain := range map[string]bool{"lost in the pause": false, "lost once it is made again": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				live, backup := t.TempDir(), t.TempDir()
+				p := l.StartPayer(t, live, 10*dollar)
+				payOne(p, "first", store.Instant)
+				dropped := payOne(p, "dropped", store.Instant)
+				payOne(p, "released", store.Burns)
+				time.Sleep(10 * time.Second)
+				p.Kill()
+				must.NoError(t, os.CopyFS(backup, os.DirFS(live)))
+				dropFrom(l, protocol.Brindle, dropped.Source.Block)
+				govern(l, pauseBoth)
+				p = l.StartPayer(t, live, 10*dollar)
+				time.Sleep(time.Minute)
+				if govern(l, func(w *audittest.World) { w.Repair() }); isMadeAgain {
+					govern(l, (*audittest.World).Resume)
+					makeGood(t, p, dropped, 2*dollar)
+				}
+				p.Kill()
+				must.NoError(t, recoverWith(t, l, backup, recovery.Config{PayQueued: true}))
+				if !isMadeAgain {
+					govern(l, (*audittest.World).Resume)
+				}
+				p = l.StartPayer(t, backup, 10*dollar)
+				payOne(p, "later", store.Instant)
+				makeGood(t, p, dropped, 3*dollar)
+			})
+		})
+	}
+}
+
+// The erased payments are 500 blocks apart, and past their retention when the gateway comes back.
+func TestEveryEndFromAForkOnIsListedHoweverOldItIs(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, began := t.TempDir(), time.Now()
+		p := l.StartPayer(t, folder, 10*dollar)
+		payOne(p, "kept", store.Instant)
+		time.Sleep(10 * time.Second)
+		old := payOne(p, "old", store.Instant)
+		p.Kill()
+		govern(l, func(w *audittest.World) { w.Brindle.Pass(500) })
+		p = l.StartPayer(t, folder, 10*dollar)
+		recent := payOne(p, "recent", store.Instant)
+		time.Sleep(10 * time.Second)
+		p.Kill()
+		dropFrom(l, protocol.Brindle, old.Source.Block)
+		l.Sleep(2 * time.Hour)
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+		db := l.OpenStore(t, folder)
+		must.NoError(t, db.Prune(t.Context(), time.Hour))
+		db.Close()
+
+		p = l.StartPayer(t, folder, 10*dollar)
+		if listed := p.Doubts(); len(listed) != 2 || listed[0].ID != old.ID || listed[1].ID != recent.ID {
+			t.Fatalf("it lists %+v", listed)
+		}
+		time.Sleep(time.Minute)
+		made := must.Get(p.Books.Statement(t.Context(), transfer.Period{From: began.Truncate(time.Second), To: time.Now().Truncate(time.Second)}))
+		if !strings.Contains(strings.Join(made.Missing, " "), "a reorg was deeper") {
+			t.Errorf("its statement lacks only %q", made.Missing)
+		}
+		must.NoError(t, p.Store.Prune(t.Context(), time.Second))
+		makeGood(t, p, old, 2*dollar)
+		makeGood(t, p, recent, 3*dollar)
+	})
+}
+
+func TestAnErasedPaymentWhoseBatchCanStillRunIsNotMadeGood(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p := l.StartPayer(t, t.TempDir(), 10*dollar)
+		payOne(p, "first", store.Instant)
+		dropped := payOne(p, "dropped", store.Instant)
+		time.Sleep(10 * time.Second)
+		p.RefuseTransactions(true)
+		dropFrom(l, protocol.Brindle, dropped.Source.Block)
+		time.Sleep(time.Second)
+		if err := p.Settle(dropped.ID, recovery.Unpaid); err == nil || !strings.Contains(err.Error(), "may still run") {
+			t.Errorf("paying it again gets %v", err)
+		}
+		p.RefuseTransactions(false)
+		listed := p.AwaitDoubt(payments.Succeeded, dropped.IdempotencyKey)
+		if err := p.Settle(dropped.ID, recovery.Unpaid); err == nil {
+			t.Error("it is paid again, although its batch has run")
+		}
+		must.NoError(t, p.Settle(dropped.ID, "succeeded"))
+		if now := payOne(p, "dropped", store.Instant); now.Source == dropped.Source || now.Source != listed.Shown.Source {
+			t.Errorf("it names %+v, and the ledger has %+v", now.Source, listed.Shown.Source)
+		}
+		p.ExpectHolds(shop, 0, 2*dollar)
+	})
+}
+
+func TestAnOrderThatIsSettledAsUnpaidEndsAsCancelled(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		sign := func(text string) client.Authorization {
+			return must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, text), time.Minute))
+		}
+		folder, order := t.TempDir(), store.Submission{Payment: store.Payment{Key: "order", Route: store.SponsoredBurns, Request: payments.Request{Order: new(sign("own"))}}}
+		db := l.OpenStore(t, folder)
+		must.Get(db.Accept(t.Context(), []store.Submission{order}))
+		db.Close()
+		dropForeign(t, l, nodes, sign("another"))
+		p := l.StartSponsor(t, folder, nil)
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, order.Key).ID, recovery.Unpaid))
+		p.Await(payments.Cancelled, "", order)
+	})
+}
