@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run 'TwoStandbys'
+Test: go test ./internal/services/gateway/store -run 'TestALostCommitIsNoticedThoughOthersHaveWrittenPastIt|TestAPromotedStandbyThatLostNothingNeedsNoRecovery'
 
 # A promoted standby that was behind was trusted for its name
 
@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/store -run 'TwoStandbys'
 **Test.** Both fail without the fix. The first uses real servers, and the second only the rule.
 
 **Cost.** Of two standbys without slots, or with one name, promoting either needs a recovery.
+
+**Since replaced.** That fix, its test and its cost are gone. [Receipts](../noticing-a-loss.md) notice the loss whichever standby is promoted, and raise no alarm otherwise. If the replicas stop too, the last seconds are [ops-4b](ops-4b.md)'s limit.

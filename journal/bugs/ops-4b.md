@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/gateway/recovery -run TestASnapshotIsNoticedThoughNoLinkFollowedItsLastAcceptance
+Status: limit
+Test: go test ./internal/services/gateway/intake ./cmd/trestle -count 1 -run 'TestAnIDThatWasIssuedIsNeverDenied|UnlessItAsksForOneDisk'
 
 # A restored snapshot that lacks only the last seconds is not noticed
 
@@ -23,4 +23,13 @@ It would also save no payment, and only report the loss. It was not kept.
 **A second reading confirmed the proof.** It looked for other memories. A node's mempool is design 2, and fails in the same way with a frozen node. A version in the ID would let a caller's look-up show the loss,
 but an ID must outlive the database. An unlogged table is emptied by a crash as well as by a base backup. A replica that survives does notice.
 
-**Until then.** Use a synchronous standby, and run `gateway recover` after every restore.
+**What was fixed.** An audit accepted that one disk cannot bring back what it lost, but not that the gateway then answered 404, "no such payment", nor that one disk was the default.
+
+- `trestle init gateway` now sets up three servers under Patroni, and SQLite needs `--one-disk`.
+- A well-formed ID that the database lacks gets 410 `payment_unknown`, which says that the gateway cannot tell, and to repeat the request. Only a text that is no ID gets 404. The original case passes, and both tests fail without the fix.
+
+**An ID that proves its origin was designed, and not built.** An ID must be the same after the loss of the whole database, so it can depend on no stored secret, and a key in a hardware module gives no repeatable one.
+A public check digit tells only a typing error from an ID of some gateway. The IDs that are out already have none, so they would need "cannot tell" anyway, and a third kind of ID needs a bit in tags, notes and stubs.
+Doubt after an unclean start alone is not enough either: a snapshot of a stopped gateway looks like a clean start.
+
+**What stays.** Those payments are gone until their requests are repeated, and a list or a search by key does not show them. The same holds for [a promoted standby that was behind](../noticing-a-loss.md), if its replicas stopped too.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/... -count 1 -run 'AsDeepAsItsAmountWaits|MakesABlockRather|WasNotSynchronousIsNoticed|LongAfterTheLastLink'
+Test: go test ./internal/services/gateway/... -count 1 -run 'AsDeepAsItsAmountWaits|MakesABlockRather|WrittenPastIt|LongAfterTheLastLink'
 
 # A restore could still undo a cancellation, or lose hours of requests, unnoticed
 
@@ -16,3 +16,5 @@ Test: go test ./internal/services/gateway/... -count 1 -run 'AsDeepAsItsAmountWa
 
 **Cost.** With 1 s blocks, a cancellation of 5 dollars took 2.9 to 3.4 s, where it had taken under one. One of 5,000 took 6 s and one of 100,000 took 11 s, with a 503 every 4 s.
 Where Brindle is final by a tag, failures and cancellations wait for that, as successes do.
+
+**Since replaced.** Timelines raised [false alarms](field-3.md), and gave way to [receipts](../noticing-a-loss.md).

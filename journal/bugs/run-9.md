@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/store -count 1 -run 'NoFlippedBit'
 
 **Cause.** Neither the rows nor the databases' pages had checksums.
 
-**Fix.** Payments, batches, pages, events and the books are stored with a CRC-32C. Nothing is paid from a row that fails it, and `/readyz` says so. Rows that 530cbd75 wrote, the state, the indexes and pruned keys have none.
+**Fix.** Payments, batches, pages, events and the books are stored with a CRC-32C. Nothing is paid from a row that fails it, and `/readyz` says so. Rows that 530cbd75 wrote, the state, the indexes and pruned keys had none, which is [run-9b](run-9b.md).
 
 **Test.** It flips every bit of a payment, and fails without the checksum. In the original case the other address now gets nothing.
 

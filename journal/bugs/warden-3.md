@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run TestOfTwoStandbysWithOneNameNeitherIsTrusted
+Test: go test ./internal/services/gateway/store -run 'TestALostCommitIsNoticedThoughOthersHaveWrittenPastIt|TestAPromotedStandbyThatLostNothingNeedsNoRecovery'
 
 # A synchronous standby that had once reconnected needed a recovery when promoted
 
@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/store -run TestOfTwoStandbysWithOneNam
 **Test.** It has that case, for the rule alone. The original case now passes.
 
 **Cost.** A real second standby of that kind is not known for its first two minutes.
+
+**Since replaced.** That fix, its test and its cost are gone. [Receipts](../noticing-a-loss.md) notice the loss whichever standby is promoted, and raise no alarm otherwise. If the replicas stop too, the last seconds are [ops-4b](ops-4b.md)'s limit.

@@ -18,3 +18,5 @@ If no writer survives, nothing tells a whole standby from one that lacks an acce
 **Test.** That of the shared pools, and in the store `LostNothing|LostAnotherReplicas|MayNotKnow`. The original case exited 1 before the roll, and exits 0 as written, with its control.
 
 **Cost.** New connections after each such failure, and one small read a second from each replica on PostgreSQL. With such a standby, also a commit a second, and about 10 s without acceptances after every replica has crashed.
+
+**Since replaced.** The roll, its tests and its costs gave way to [receipts](../noticing-a-loss.md). Without a writer that survives, the gateway now goes on unless a ledger shows a loss.

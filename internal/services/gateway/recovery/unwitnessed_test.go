@@ -1,15 +1,14 @@
 package recovery_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
-func TestASnapshotIsNoticedThoughNoLinkFollowedItsLastAcceptance(t *testing.T) {
+// No link has followed the acceptance, so nothing outside the lost disk knows of it.
+func TestWhatASnapshotLacksUnnoticedIsPaidOnceWhenItIsSentAgain(t *testing.T) {
 	inWorld(t, func(w world) {
 		live, snapshot := w.backUpQueued()
 		db := w.OpenStore(w.T, live)
@@ -20,10 +19,8 @@ func TestASnapshotIsNoticedThoughNoLinkFollowedItsLastAcceptance(t *testing.T) {
 
 		p := w.start(snapshot)
 		time.Sleep(2 * gatewaytest.AshgroveBlockTime)
-		var found error
-		if _, err := p.Store.Accept(w.Context(), alike("later")); err == nil {
-			found = errors.New("the old database accepts payments")
-		}
-		knownbug.Expect(w, "ops-4b", "accepts payments", found)
+		pay(p, alike("lost"))
+		pay(p, alike("lost"))
+		p.ExpectHolds(shop, 2*dollar, 4*dollar)
 	})
 }
