@@ -148,15 +148,17 @@ func (w *world) pause() {
 	l.submit(audittest.Admin, l.contract.End.Bridge, bridge.Endpoint.PackPause())
 	w.sleep(2, 25)
 	// A reorg can undo the admin's call, so it waits until that is final.
-	for calm := l.head().Number; l.final(0).Number <= calm || slices.ContainsFunc(l.pool, isAdmins); time.Sleep(time.Second) {
+	for calm := l.head().Number; l.final(0).Number <= calm || slices.ContainsFunc(l.pool, l.isPauseOrResume); time.Sleep(time.Second) {
 		if status := l.status(); status.Paused {
-			if calm = l.head().Number + 1; !slices.ContainsFunc(l.pool, isAdmins) {
+			if calm = l.head().Number + 1; !slices.ContainsFunc(l.pool, l.isPauseOrResume) {
 				l.submit(audittest.Admin, l.contract.End.Bridge, bridge.Endpoint.PackResume(status.LastPause.Id, l.other().status().Cures))
 			}
-		} else if slices.ContainsFunc(l.pool, isAdmins) {
+		} else if slices.ContainsFunc(l.pool, l.isPauseOrResume) {
 			calm = l.head().Number + 1
 		}
 	}
 }
 
-func isAdmins(tx *transaction) bool { return tx.From == audittest.Admin }
+func (l *ledger) isPauseOrResume(tx *transaction) bool {
+	return tx.From == audittest.Admin && tx.To == l.contract.End.Bridge
+}

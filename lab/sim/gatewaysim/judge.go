@@ -46,12 +46,14 @@ type purpose struct {
 	digit  protocol.Amount
 	// isOnce means that a reference lets only one of its keys be paid.
 	isOnce bool
-	keys   []*key
+	// isShunned means that its ledger refuses the recipient for a time. No other purpose has that recipient.
+	isShunned bool
+	keys      []*key
 }
 
 func (w *world) newPurpose(direction protocol.Direction, dollars int) *purpose {
 	p := &purpose{side: direction.Destination(), to: common.BigToAddress(big.NewInt(int64(0x10000 + len(w.purposes)))), digit: 1}
-	if n := len(w.purposes); n > 0 && w.purposes[n-1].digit*10 < protocol.Unit && w.chance(0.5) {
+	if n := len(w.purposes); n > 0 && w.purposes[n-1].digit*10 < protocol.Unit && !w.purposes[n-1].isShunned && w.chance(0.5) {
 		p.to, p.digit = w.purposes[n-1].to, w.purposes[n-1].digit*10
 	}
 	p.amount = protocol.Amount(dollars)*protocol.Unit + p.digit
@@ -193,17 +195,22 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 	if k.isEndedUnpaid() {
 		w.submitByStranger(k) // The ledger must refuse it.
 	}
-	if !k.hasSucceeded() && !k.mayEndAs(payment.Progress) {
+	if !k.hasSucceeded() && !k.mayEndAs(k.end) {
 		w.fail(notPaid, "%s, which is %s, has ended as %s %+v", k.name, k.describe(), k.end, payment.Reason)
 	}
 }
 
 // mayEndAs reports whether a payment has a cause to end unpaid in that way.
-func (k *key) mayEndAs(end payments.Progress) bool {
-	if end.Status == payments.Cancelled {
+func (k *key) mayEndAs(end payments.Status) bool {
+	switch p := k.purpose; end {
+	case payments.Cancelled:
 		return k.isUnwanted
+	case payments.Refunded:
+		return p.isShunned
+	case payments.Failed:
+		return k.isDenied || k.isShortLived || k.mayLeaveWindow || p.isShunned || p.isOnce && len(p.keys) > 1
 	}
-	return end.Status == payments.Failed && (k.isDenied || k.isShortLived || k.mayLeaveWindow || k.purpose.isOnce && len(k.purpose.keys) > 1)
+	return false
 }
 
 // alarmed judges the gateway's word that it needs a recovery.
@@ -214,27 +221,28 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 	w.alarmAt = asked.at
 }
 
-// settle demands that every payment ends, and that a last repeat of every request changes nothing.
+// settle demands that every payment ends, unless the gateway has refused it.
 func (w *world) settle() {
 	isOpen := func(k *key) bool {
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
 		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused
 	}
-	for range 2 {
-		if !await(w.patience(), func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
-			if i := slices.IndexFunc(w.keys, isOpen); i >= 0 {
-				w.fail(stalled, "%s, which is %s, is %s %+v", w.keys[i].name, w.keys[i].describe(), w.keys[i].last.Status, w.keys[i].last.Reason)
-			} else {
-				w.fail(stalled, "the gateway keeps sending, or asking for recoveries")
-			}
-		}
-		for _, k := range w.keys {
-			k.mustRepeat = true
-		}
+	if await(w.patience(), func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
+		return
 	}
-	if !w.isUndermined {
-		w.balanceBooks()
+	if i := slices.IndexFunc(w.keys, isOpen); i >= 0 {
+		w.fail(stalled, "%s, which is %s, is %s %+v", w.keys[i].name, w.keys[i].describe(), w.keys[i].last.Status, w.keys[i].last.Reason)
+	} else {
+		w.fail(stalled, "the gateway keeps sending, or asking for recoveries")
 	}
+}
+
+// repeatAll sends every request once more, which must change nothing.
+func (w *world) repeatAll() {
+	for _, k := range w.keys {
+		k.mustRepeat = true
+	}
+	w.settle()
 }
 
 // isQuiet reports that nothing is on its way across the bridge.

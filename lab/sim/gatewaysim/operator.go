@@ -50,8 +50,7 @@ func (w *world) loseData() {
 	for range w.between(1, w.story.losses) {
 		for range w.between(1, 3) {
 			w.sleep(0, 8)
-			w.backups = append(w.backups, w.server.backUp())
-			w.logf("backup %d is taken", len(w.backups)-1)
+			w.takeBackup()
 		}
 		w.sleep(0, pick(w, 3.0, 25))
 		if !await(w.patience(), func() bool { return !w.isRecovering }) {
@@ -59,6 +58,11 @@ func (w *world) loseData() {
 		}
 		w.restore()
 	}
+}
+
+func (w *world) takeBackup() {
+	w.backups = append(w.backups, w.server.backUp())
+	w.logf("backup %d is taken", len(w.backups)-1)
 }
 
 // restore loses data in one of the ways that the runbook covers. A careless operator then waits until the gateway asks for a recovery.

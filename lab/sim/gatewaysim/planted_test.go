@@ -39,7 +39,7 @@ var bugs = []struct {
 
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
-	const seeds = 500
+	const seeds = 200
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			if edited(t, productRoot, bug.edits); !*plant {

@@ -32,7 +32,7 @@ func (w *world) drawSettings() {
 		farthest:          pick(w, 0.002, 0.02, 0.02, 0.15),
 		databaseDistance:  time.Duration(pick(w, 1, 1, 5, 20)) * time.Millisecond,
 		float:             pick[protocol.Amount](w, 100, 10_000) * protocol.Unit,
-		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour),
+		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour, 50*time.Hour),
 		isLean:            w.chance(0.3), hasSponsorKey: w.chance(0.5), hasHook: w.chance(0.7),
 	}
 	w.replicas = make([]*process, pick(w, 1, 2, 2, 3))
@@ -97,6 +97,24 @@ func (w *world) play() {
 	}
 	w.logf("the faults have ended")
 	w.settle()
+	if w.retention == time.Minute && !w.isUndermined {
+		w.outlastRetention()
+	}
+	w.repeatAll()
+	if !w.isUndermined {
+		w.balanceBooks()
+	}
+}
+
+// outlastRetention lets the gateway prune its payments. The database may then lose data once more.
+func (w *world) outlastRetention() {
+	time.Sleep(w.retention + 15*time.Second)
+	if w.story.losses > 0 && w.chance(0.5) {
+		w.reached("loss after pruning")
+		w.takeBackup()
+		w.restore()
+		w.settle()
+	}
 }
 
 // plot runs a part of the story, which the traffic and the other faults outlast.

@@ -88,7 +88,25 @@ func (w *world) drawPayment() (*purpose, payments.Request) {
 	}
 	p := w.newPurpose(request.Direction, dollars)
 	request.Recipient, request.Amount = p.to, p.amount
+	if p.isShunned = p.digit == 1 && w.chance(0.15); p.isShunned {
+		go w.shun(p)
+	}
 	return p, request
+}
+
+// shun has a ledger refuse a recipient, perhaps while the payment is on its way. Ashgrove relents, and someone then has the debt paid.
+func (w *world) shun(p *purpose) {
+	l := w.ledgers[p.side]
+	end := l.contract.End
+	if w.sleep(0, 8); p.side == protocol.Brindle {
+		l.submit(audittest.Admin, end.Custodian, bindings.NewBackedToken().PackSetRefused(p.to, true))
+		return
+	}
+	l.submit(audittest.Admin, end.Token, audittest.Dollar.PackBlacklist(p.to))
+	for w.sleep(5, 30); slices.ContainsFunc(p.keys, func(k *key) bool { return k.end == "" && k.refused == nil || k.last.Status == payments.Owed }); w.sleep(5, 15) {
+		l.submit(audittest.Admin, end.Token, audittest.Dollar.PackUnBlacklist(p.to))
+		l.submit(stranger, end.Bridge, bridge.Endpoint.PackPayDebt(p.to))
+	}
 }
 
 func (w *world) wantPayment() { go w.pursue(w.drawFate(w.newKey(w.drawPayment()))) }
