@@ -110,7 +110,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		if t.answerRepeat(c, earlier) {
 			continue
 		}
-		if err := earlier.spares.checkUnused(c.ID, c.twin); err != nil {
+		if err := earlier.spares.checkNew(c, earlier.refusals, notes, made); err != nil {
 			return err
 		}
 		if isLost := t.recognise(c, made) || notes.recall(c); !isLost {

@@ -90,3 +90,27 @@ func TestAnOldVersionOfAPageThatComesBackIsNotPaidAgain(t *testing.T) {
 	ok(f.db.Writer.Exec(`ALTER TABLE gateway_pages DROP CONSTRAINT gateway_pages_pkey, REPLICA IDENTITY FULL; INSERT INTO gateway_pages SELECT * FROM old`))
 	f.is(errOf(f.term.Queued(t.Context(), Deposits, 2)), errCorrupt)
 }
+
+func TestAKeyThatWasRefusedOrRecoveredIsMissedIfItsRowIsHidden(t *testing.T) {
+	one := deposit("key")
+	one.ID = IDOf(one.Key)
+	for table, store := range map[string]func(*fixture){
+		"gateway_refusals": func(f *fixture) {
+			refused := one
+			refused.Daily.Amount = 1
+			f.is(f.accept(refused)[0].Err, ErrLimit)
+		},
+		"gateway_found": func(f *fixture) {
+			f.is(f.write(f.Context(), func(t *session) error {
+				t.state.FoundAt = t.now
+				t.addFound("gateway_found", []Found{{Likeness: one.likeness()}})
+				return nil
+			}), nil)
+		},
+	} {
+		f := replicaOf(t, databasetest.Postgres(t))
+		store(f)
+		ok(f.db.Writer.Exec("DELETE FROM " + table))
+		f.expectStop(one)
+	}
+}
