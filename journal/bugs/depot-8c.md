@@ -12,7 +12,7 @@ Test: go test ./internal/services/gateway/recovery -run TestALostOrderKeepsItsTr
 **Fix.** No note or secret is needed, since the paying transaction has the signature and the deadline of the order that it carried out. For the retention after a recovery, an order takes a transfer only if
 that transaction has it, or a rival that has ended without the transfer. Any other stays `queued` until the lost one is back. The notes that said "replaced", and the recovery's guess from them, are gone.
 
-**What it left** is in [warden-5](warden-5.md) and [mend-6](mend-6.md).
+**What it left** is in [warden-5](warden-5.md), [mend-6](mend-6.md) and [twins-1](twins-1.md).
 
 **Test.** It fails without the fix, for each form of order, after one loss and after two. `TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement` now expects an order that had not ended to wait for its replacement.
 

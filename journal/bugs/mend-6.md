@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/s
 
 **Cause.** Only the note of the first order's failure says whose the transfer is, and that order was looked at once a minute.
 
-**Fix.** When an order is delivered, its deferred rivals become due. They fail and are noted while the delivery becomes final. A loss within those few seconds is [ops-4b](ops-4b.md)'s.
+**Fix.** When an order is delivered, its deferred rivals become due. They fail and are noted while the delivery becomes final. After a loss within those few seconds both can succeed, and the replacement then has the reason [`paid_by_another_order`](twins-1.md).
 
 **Test.** The first fails without the fix. Two tests need a loss while the replaced order still waits, so they now stop the gateway once the replacement is in a block, and not after its success.
 

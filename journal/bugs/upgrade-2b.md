@@ -8,7 +8,7 @@ Test: go test ./internal/services/gateway/recovery -run TestAReplacedOrderLeaves
 **Cause.** Only a stored rival kept an order from adopting a transfer. Its note was not read.
 
 **Fix.** An order stays `queued` while its reference has paid in a transaction that did not have it ([depot-8c](depot-8c.md)). It fails once the replacement is back and has the transfer.
-It gets the transfer if the replacement is not sent again within the retention.
+It shows the transfer as [paid by another order](twins-1.md) if the replacement is not sent again within the retention.
 
 **Test.** All three cases fail without the fix.
 

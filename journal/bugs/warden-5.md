@@ -11,4 +11,4 @@ Test: go test ./internal/services/gateway/recovery -run TestAnOrderThatShowedIts
 
 **Test.** It fails without the fix. The original case now passes.
 
-**Cost.** About 840 gas for each such order. If the twin is sent again first, both show the transfer.
+**Cost.** About 840 gas for each such order. If the twin is sent again first, both show the transfer, and only the twin as its own ([twins-1](twins-1.md)).

@@ -144,7 +144,7 @@ func TestAPaidOrderIsAdoptedOnlyWithItsSendersSignature(t *testing.T) {
 		first.Order.ValidBefore++ // The account accepts it, though no transaction had it.
 		ids := w.accept(copied, first)
 		w.await(time.Minute, payments.Failed, "reference_used", ids[0])
-		w.succeed(ids[1])
+		w.await(time.Minute, payments.Succeeded, "paid_by_another_order", ids[1])
 		setCode(program.New().Op(vm.INVALID).Bytes())
 		w.succeed(w.accept(second)...)
 	})

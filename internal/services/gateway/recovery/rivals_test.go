@@ -27,6 +27,20 @@ func putInBlock(p *gatewaytest.Payer, order []store.Submission) {
 	p.Await(payments.Sent, string(transfer.ForDepth), order...)
 }
 
+// showAnothers sends an order whose transfer its twin has made.
+func showAnothers(p *gatewaytest.Payer, order []store.Submission) {
+	p.Accept(order...)
+	p.Await(payments.Succeeded, store.PaidByAnother.Code, order...)
+}
+
+// showAndLose returns a gateway that has recovered from the loss of such an order.
+func (w world) showAndLose(order []store.Submission) *gatewaytest.Payer {
+	p := w.StartSponsor(w.T, w.TempDir(), nil)
+	showAnothers(p, order)
+	p.Kill()
+	return w.StartSponsor(w.T, w.recovered(w.TempDir()), nil)
+}
+
 // recoverWithoutLogs reads the notes in one run, and reviews the orders in another, whose nodes have pruned their logs.
 func (w world) recoverWithoutLogs(folder string) {
 	db, unwanted := w.OpenStore(w.T, folder), alike("unwanted")[:1]
@@ -75,7 +89,8 @@ func TestAReplacedOrderLeavesTheTransferToItsLostReplacement(t *testing.T) {
 					p.Await(payments.Failed, "reference_used", first...)
 				} else {
 					must.NoError(w, p.Store.Prune(w.Context(), gatewaytest.AshgroveBlockTime))
-					p.Await(payments.Succeeded, "", first...)
+					p.Await(payments.Succeeded, store.PaidByAnother.Code, first...)
+					pay(p, second)
 				}
 				p.ExpectHolds(shop, dollar, 0)
 			})
@@ -122,6 +137,19 @@ func TestALostOrderKeepsItsTransferThoughItIsSignedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALostOrderWithoutANoteIsNotKeptOutByItsTwin(t *testing.T) {
+	inWorld(t, func(w world) {
+		lost, twin := w.signedTwice()
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *lost[0].Request.Order))
+		p := w.StartSponsor(w.T, w.loseAndRecover(alike("other")[:1]), nil)
+		p.Accept(append(twin, lost...)...)
+		p.Await(payments.Succeeded, "", lost...)
+		p.Await(payments.Failed, "reference_used", twin...)
+	})
 }
 
 func holdAll(_ context.Context, asked []payments.Candidate) (decisions []payments.Decision, _ error) {
@@ -204,11 +232,11 @@ func TestAnOrderThatShowedItsTwinsTransferKeepsIt(t *testing.T) {
 				c, _ := w.Connect()
 				defer c.Close()
 				must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *twin[0].Request.Order))
-				p := w.StartSponsor(w.T, w.loseAndRecover(shown), nil)
+				p := w.showAndLose(shown)
 				if isTwinFirst {
 					pay(p, twin)
 				}
-				pay(p, shown)
+				showAnothers(p, shown)
 			})
 		})
 	}
@@ -220,11 +248,11 @@ func TestAnOrderThatShowedItsTwinsTransferKeepsItThroughTwoLosses(t *testing.T) 
 		c, _ := w.Connect()
 		defer c.Close()
 		must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *twin[0].Request.Order))
-		p := w.StartSponsor(w.T, w.loseAndRecover(shown), nil)
-		pay(p, shown)
+		p := w.showAndLose(shown)
+		showAnothers(p, shown)
 		time.Sleep(time.Minute) // Its new notes are in a block by then.
 		p.Kill()
-		pay(w.StartSponsor(w.T, w.recovered(w.TempDir()), nil), shown)
+		showAnothers(w.StartSponsor(w.T, w.recovered(w.TempDir()), nil), shown)
 	})
 }
 
@@ -250,7 +278,7 @@ func TestAnOrderThatWasBeingSentKeepsTheTransferOfTheOneThatItReplaced(t *testin
 
 		p = w.StartSponsor(w.T, backup, nil)
 		must.Get(w.recover(p.Store))
-		pay(p, second)
+		showAnothers(p, second)
 		p.Await(payments.Failed, "reference_used", first...)
 	})
 }

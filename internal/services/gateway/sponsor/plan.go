@@ -85,7 +85,8 @@ func memberOf(p *store.Payment) store.Member {
 	}
 }
 
-// adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment gets it.
+// adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment
+// shows it as its own.
 func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment, offers []*client.Offer) error {
 	if len(paid) == 0 {
 		return nil
@@ -95,6 +96,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		return err
 	}
 	owners, err := c.store.NotedOwners(ctx, paid)
+	if err != nil {
+		return err
+	}
+	isOwn, err := c.sponsor.MadeBy(ctx, offers, func(o *client.Offer) []client.Authorization { return []client.Authorization{o.Order()} })
 	if err != nil {
 		return err
 	}
@@ -108,9 +113,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	for n, p := range paid {
 		m := memberOf(&p)
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
-			supplanted[p.Seq] = adopted[i]
+			supplanted[p.Seq] = store.Holder{Payment: adopted[i], IsAnothers: members[i].Progress.Reason == store.PaidByAnother}
 		}
-		if by, isSupplanted := supplanted[p.Seq]; isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
+		by, isSupplanted := supplanted[p.Seq]
+		if isSupplanted = isSupplanted && (!by.IsAnothers || !isOwn[n]); isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
 			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
 		} else if awaiting[p.Seq] && !owners[p.Seq] {
@@ -120,11 +126,13 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 			}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: time.Now().Add(longestDeferral)})
 		} else {
-			adopted, members = append(adopted, p), append(members, m)
 			batch := &found[0]
-			if offers[n].IsOwn {
+			if isSupplanted || !isOwn[n] {
+				m.Progress.Reason = store.PaidByAnother
+			} else if offers[n].IsOwn {
 				batch = &found[1]
 			}
+			adopted, members = append(adopted, p), append(members, m)
 			batch.Members = append(batch.Members, m)
 		}
 	}

@@ -155,6 +155,9 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 		if isNamed && m.Progress.Status.Ended() && next.Status == payments.Queued { // No block of its source has it.
 			orphans = append(orphans, m.Seq)
 		}
+		if m.Progress.Reason.Code == PaidByAnother.Code && next.Reason.Code != InDoubt {
+			next.Reason = m.Progress.Reason
+		}
 		if isNamed && m.IsFollowed() && !isSameProgress(m.Progress, next) {
 			next = t.doubtVoid(b.Route, next)
 			m.Progress, made = next, append(made, change{m.Seq, next})

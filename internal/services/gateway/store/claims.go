@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -90,7 +91,8 @@ func (t *session) keepsOut(holder, rival Payment) bool {
 	if old == nil || next == nil {
 		return !isUnpaid
 	}
-	return isSameOrder(holder, rival) || !isUnpaid && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
+	mayBeLost := t.state.RecoveredAt != 0 && t.slot(holder.Seq).stage.isQueued() // The rival may have paid, and left no note.
+	return isSameOrder(holder, rival) || !isUnpaid && !mayBeLost && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
 }
 
 func isSameOrder(a, b Payment) bool {
@@ -98,14 +100,31 @@ func isSameOrder(a, b Payment) bool {
 	return a.Request.Order != nil && b.Request.Order != nil && a.Request.Order.Digest(anyChains) == b.Request.Order.Digest(anyChains)
 }
 
+// PaidByAnother is the reason, in every status, of an order that shows a transfer which it is not known to have made.
+var PaidByAnother = payments.Reason{
+	Code:    "paid_by_another_order",
+	Message: "Its reference has made this transfer, but the nodes show no transaction with this order. Another payment may show the same transfer, so count that once.",
+}
+
+// Holder is a payment that has a reference in a batch.
+type Holder struct {
+	Payment
+	// IsAnothers means that it has the reason PaidByAnother.
+	IsAnothers bool
+}
+
 // Supplanted returns, by Seq, for those of some orders whose reference another payment has in a batch, that payment.
-func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Payment, error) {
-	return reading(ctx, s, func(t *session) (map[int64]Payment, error) {
+func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Holder, error) {
+	return reading(ctx, s, func(t *session) (map[int64]Holder, error) {
 		rivals, err := t.rivals(orders, mapped(orders, s.claimOf))
-		by := map[int64]Payment{}
+		by := map[int64]Holder{}
 		for seq, others := range rivals {
-			if i := slices.IndexFunc(others, func(p Payment) bool { return t.slot(p.Seq).batch != 0 }); i >= 0 {
-				by[seq] = others[i]
+			for _, other := range others {
+				if held, isHeld := by[seq]; err == nil && t.slot(other.Seq).batch != 0 && (!isHeld || held.IsAnothers) {
+					err = t.eachMember([]place{{t.slot(other.Seq).batch, other.Seq}}, func(_ place, m *Member) {
+						by[seq] = Holder{other, m.Progress.Reason.Code == PaidByAnother.Code}
+					})
+				}
 			}
 		}
 		return by, err
