@@ -109,7 +109,7 @@ version1:
 	scripts/build-version1
 
 test-sdk-errors: sdk
-	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/lanes.test.ts
+	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/fees.test.ts sdk/test/lanes.test.ts
 
 test-contracts: $(NPM)
 	scripts/forge test

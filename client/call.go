@@ -39,7 +39,10 @@ type step struct {
 	isSponsored bool
 	// isFirst means that no earlier transaction had any of its orders, so none of those counts as its failure.
 	isFirst bool
-	gas     uint64             // its gas limit, if that is not to be estimated
+	// isBatch means that an order which fails does not make its transaction revert.
+	isBatch bool
+	gas     uint64             // its gas limit, if it has been estimated already
+	runGas  uint64             // as in txmgr.Call
 	signed  func(nonce uint64) // if set, it is called before each transaction of the step leaves
 }
 
@@ -132,7 +135,7 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if a.step.isFirst {
 		a.sponsored = sponsorship{}
 	}
-	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address()); err != nil {
+	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address(), a.step.isBatch); err != nil {
 		return txmgr.Call{}, err
 	}
 	inner := a.step.Call
@@ -143,7 +146,7 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return txmgr.Call{}, fmt.Errorf("prepare the call by %s: %w", account.Account, err)
 	}
-	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, Gas: a.step.gas, SpareGas: spareGas + a.step.spareGas}, nil
+	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, Gas: a.step.gas, RunGas: a.step.runGas, SpareGas: spareGas + a.step.spareGas}, nil
 }
 
 func (a *attempts) note(tx *types.Transaction) error {

@@ -128,6 +128,9 @@ func (c *carriage) endRound(err error) time.Duration {
 		c.noteTrouble(err)
 	}
 	for _, o := range c.offers {
+		if errors.Is(err, errBatchReverts) && !o.isUsed() && o.order.refusal == nil {
+			o.order.refusal, o.order.sends = errBatchReverts, 0
+		}
 		isUnpaid := !o.isUsed() && (isFailing || o.order.refusal != nil)
 		if isUnpaid && o.order.sends >= maxSponsoredFailures && !errors.Is(o.order.refusal, ErrFailingAuthorization) {
 			o.order.refusal, o.retryAt = ErrFailingAuthorization, time.Time{}

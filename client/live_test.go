@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -129,6 +130,8 @@ type miner struct {
 	requests int
 	lastGas  uint64 // that the last transaction used
 	onSend   func()
+	// perByte is the gas that a transaction pays for each byte before it runs, as on Arbitrum. Estimates show all but hidden of it.
+	perByte, hidden uint64
 }
 
 func (m *miner) serve() (done func()) {
@@ -143,7 +146,8 @@ func (m *miner) mine() {
 		for key := (poolKey{from, m.Tip().State.GetNonce(from)}); m.pool[key] != nil; key.nonce++ {
 			tx := m.pool[key]
 			m.mined = append(m.mined, tx)
-			txs = append(txs, evmtest.Tx{From: from, To: *tx.To(), Data: tx.Data(), Value: tx.Value().Uint64(), Gas: tx.Gas(), Hash: tx.Hash()})
+			gas := tx.Gas() - min(m.perByte*uint64(len(tx.Data())), tx.Gas()-100_000)
+			txs = append(txs, evmtest.Tx{From: from, To: *tx.To(), Data: tx.Data(), Value: tx.Value().Uint64(), Gas: gas, Hash: tx.Hash()})
 			delete(m.pool, key)
 		}
 	}
@@ -198,7 +202,8 @@ func (m *miner) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash)
 
 func (m *miner) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
 	defer m.serve()()
-	return m.Node.EstimateGas(ctx, call, at)
+	gas, err := m.Node.EstimateGas(ctx, call, at)
+	return gas + (m.perByte-m.hidden)*uint64(len(call.Data)), err
 }
 
 func (m *miner) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
@@ -218,5 +223,9 @@ func (m *miner) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.L
 
 func (m *miner) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
 	defer m.serve()()
-	return m.Node.Receipt(ctx, tx)
+	receipt, err := m.Node.Receipt(ctx, tx)
+	if err != nil && m.hidden > 0 && slices.ContainsFunc(m.mined, func(mined *types.Transaction) bool { return mined.Hash() == tx }) {
+		return ethrpc.Receipt{Block: m.Tip().Number, BlockHash: m.Tip().Hash}, nil // It ran out of gas, and the node knows only those with logs.
+	}
+	return receipt, err
 }

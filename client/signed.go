@@ -91,7 +91,7 @@ func (a Authorization) checkCompact(at *view, state ledgerState, held funds) err
 
 // carrying returns the one call that submits some orders, of which all have a compact form or none has.
 func (c *Client) carrying(at *view, state ledgerState, orders []*submitted) step {
-	next := step{Call: Call{To: state.Contracts.Endpoint, Value: new(big.Int)}, isSponsored: true}
+	next := step{Call: Call{To: state.Contracts.Endpoint, Value: new(big.Int)}, isSponsored: true, isBatch: true}
 	var lanes [protocol.Lanes][]byte
 	var calls []bindings.ISponsorOrder
 	for _, o := range orders {
@@ -107,7 +107,7 @@ func (c *Client) carrying(at *view, state ledgerState, orders []*submitted) step
 		return next
 	}
 	next.To, next.Data = at.Sponsor, bridge.Sponsor.PackSubmit(calls)
-	next.gas = 2*spareGas + uint64(len(calls)*(gasPerSponsored+gasAroundSponsored)+16*len(next.Data))
+	next.runGas = 2*spareGas + uint64(len(calls)*(gasPerSponsored+gasAroundSponsored)+16*len(next.Data))
 	return next
 }
 

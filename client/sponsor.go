@@ -18,6 +18,9 @@ const (
 	maxSponsoredNonces = 10
 )
 
+// errBatchReverts takes the place of ErrFailingAuthorization where no order can be the cause.
+var errBatchReverts = errors.New("the transactions that carry it keep reverting as a whole, as they do when the ledger's charge for data jumps; the order is not at fault")
+
 // sponsorship is the transactions that a sponsor has signed for one authorization.
 type sponsorship struct{ byNonce map[uint64][]common.Hash }
 
@@ -34,7 +37,7 @@ func (s *sponsorship) add(tx *types.Transaction) error {
 
 // checkFailures refuses to go on once maxSponsoredFailures of the nonces that blocks have used went to its own transactions,
 // which must have failed since the order is still unpaid. A receipt that cannot be read counts as one.
-func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor common.Address) error {
+func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor common.Address, isBatch bool) error {
 	if len(s.byNonce) < maxSponsoredFailures {
 		return nil
 	}
@@ -42,18 +45,24 @@ func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor commo
 	if err != nil {
 		return err
 	}
+	failures, reverts := 0, 0
 	hasFailed := func(hash common.Hash) bool {
-		_, err := at.endpoint.nodes.BestEffort().Receipt(ctx, hash)
+		receipt, err := at.endpoint.nodes.BestEffort().Receipt(ctx, hash)
+		if err == nil && !receipt.Succeeded {
+			reverts++
+		}
 		return !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil
 	}
-	failures := 0
 	for nonce, hashes := range s.byNonce {
 		if nonce < included && slices.ContainsFunc(hashes, hasFailed) {
 			failures++
 		}
 	}
-	if failures >= maxSponsoredFailures {
-		return refuse("%w", ErrFailingAuthorization)
+	switch {
+	case failures < maxSponsoredFailures:
+		return nil
+	case isBatch && reverts == failures:
+		return refuse("%w", errBatchReverts)
 	}
-	return nil
+	return refuse("%w", ErrFailingAuthorization)
 }

@@ -176,7 +176,7 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	carrying := s.client.carrying(at, state, open)
 	carrying.isFirst = !slices.ContainsFunc(open, func(o *submitted) bool { return o.sends > 0 })
 	if open[0].isTried && open[0].compact != nil && at.Token == at.Custodian { // An estimate would have the nodes recover every signature many times.
-		carrying.gas = uint64(len(open))*gasPerSignedBurn + gasAroundSignedBurns
+		carrying.runGas = uint64(len(open))*gasPerSignedBurn + gasAroundSignedBurns
 	}
 	for _, o := range s.orders {
 		o.isTried = false

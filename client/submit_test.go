@@ -183,3 +183,40 @@ func TestSignedDepositsAreJudgedAgainstTheCapsTogether(t *testing.T) {
 		w.expectQueued(protocol.Deposits, 32*14_000*dollar) // A tenth of the cap is kept for smaller ones.
 	})
 }
+
+func TestSponsoredOrdersPayALedgersChargeForData(t *testing.T) {
+	keys, addresses := customers(3)
+	goLive(t, audittest.New(t, addresses...), func(w *live) {
+		node, sponsoring := w.nodes[protocol.Brindle], w.NewSponsor(sponsor, protocol.Payouts)
+		// carry sends an order as a gateway does, and returns the reasons that it was passed over for.
+		carry := func(a Authorization, onPassedOver func()) (reasons []error) {
+			batches, height, err := sponsoring.Judge(w.ctx, []*Offer{sponsoring.Offer(1, a, false)}, nil)
+			must.NoError(w.t, err)
+			done := make(chan struct{})
+			sponsoring.Carry(w.ctx, batches[0], height, Reports{Trouble: func(error) {}, Done: func() { close(done) }, PassedOver: func(_ int64, why error) {
+				if why != nil {
+					reasons = append(reasons, why)
+					onPassedOver()
+				}
+			}})
+			select {
+			case <-done:
+			case <-w.ctx.Done():
+				w.t.Fatalf("%s is unpaid: %v", ReferenceOf(a.Order), reasons)
+			}
+			return reasons
+		}
+		node.perByte = 8_000
+		for i, order := range []Order{Burn(creditor, dollar, "text"), NumberedBurn(creditor, dollar, transfer.WindowSeries, 1)} {
+			if reasons := carry(w.sign(keys[i], order), func() {}); len(reasons) > 0 || len(node.mined) != i+1 {
+				w.t.Errorf("%s took until transaction %d: %v", ReferenceOf(order), len(node.mined), reasons)
+			}
+		}
+		node.hidden = node.perByte
+		reasons := carry(w.sign(keys[2], Burn(creditor, dollar, "text")), func() { defer node.serve()(); node.hidden = 0 })
+		if len(reasons) != 1 || !errors.Is(reasons[0], errBatchReverts) {
+			w.t.Errorf("a charge that no estimate showed was put down to %v", reasons)
+		}
+		w.expectQueued(protocol.Payouts, 3*dollar)
+	})
+}

@@ -83,6 +83,9 @@ type Header struct {
 	MaxGas  uint64 // the block's gas limit
 }
 
+// IsFull reports whether the block may have had too little gas left for a large transaction.
+func (h Header) IsFull() bool { return h.MaxGas > 0 && h.Gas >= h.MaxGas/4*3 }
+
 // Receipt is a transaction receipt without its logs.
 type Receipt struct {
 	Block     uint64

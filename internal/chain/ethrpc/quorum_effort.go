@@ -79,6 +79,10 @@ func (q *Quorum) Overtaken() (Header, Mempool) {
 	return Header{}, nil
 }
 
+// IsAlone reports whether the last head was one node's, while the others were down or over a block behind it. That node then has
+// the only say on prices. It is false for a list of one, whose node is trusted.
+func (q *Quorum) IsAlone() bool { return q.trust.isAlone.Load() }
+
 // Rotate is for a caller that has found an answer to be false. Another node is then believed where there is no majority.
 func (q *Quorum) Rotate() {
 	q.trust.mu.Lock()
@@ -106,6 +110,7 @@ type trust struct {
 	isLoneTaken bool
 	// overtaken is the newest block of most nodes, if the last head was a later one.
 	overtaken atomic.Pointer[Header]
+	isAlone   atomic.Bool
 }
 
 func (t *trust) demote(member int) {

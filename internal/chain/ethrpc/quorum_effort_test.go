@@ -386,3 +386,23 @@ func TestALiarCannotMakeTheTrueHeadLookOverdue(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeIsAloneWhileTheOthersAreDownOrFarBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		others  func() []*fake
+		isAlone bool
+	}{
+		"a list of one":  {func() []*fake { return nil }, false},
+		"one is down":    {func() []*fake { return []*fake{faults["is down"](), {}} }, false},
+		"a block behind": {func() []*fake { return []*fake{faults["is down"](), {lag: time.Second}} }, false},
+		"two are down":   {func() []*fake { return []*fake{faults["is down"](), faults["hangs"]()} }, true},
+		"two lag":        {func() []*fake { return []*fake{faults["lags by ten minutes"](), faults["lags by ten minutes"]()} }, true},
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			q := quorumOf(append(c.others(), new(fake))...).Overtaking(time.Minute)
+			if _, err := q.Head(t.Context()); err != nil || q.IsAlone() != c.isAlone {
+				t.Errorf("IsAlone is %t: %v", q.IsAlone(), err)
+			}
+		})
+	}
+}

@@ -219,7 +219,7 @@ func (r *run) send(ctx context.Context, at position) error {
 		if isGap, err := r.moveIntoGap(ctx, at); isGap || err != nil {
 			return err
 		}
-		err := r.account.offerAgain(ctx, r.slot, at.head, r.isPassedOver(r.slot, at), r.mayReplace(r.slot, at), func() error {
+		err := r.account.offerAgain(ctx, r.slot, at.head, r.howWaiting(r.slot, at), r.mayReplace(r.slot, at), func() error {
 			d, err := r.draft(ctx, at)
 			if err != nil {
 				return err
@@ -312,7 +312,11 @@ func (r *run) draft(ctx context.Context, at position) (draft, error) {
 	if err != nil {
 		return draft{}, err
 	}
-	return r.account.draft(ctx, at.head, call)
+	d, err := r.account.draft(ctx, at.head, call)
+	if r.IsUrgent {
+		d.maxTip = r.account.maxFee
+	}
+	return d, err
 }
 
 func (r *run) offer(ctx context.Context, s *slot, at position, d draft) error {

@@ -37,12 +37,12 @@ func raised(tx *types.Transaction) *types.Transaction {
 	return types.NewTx(&types.DynamicFeeTx{GasTipCap: third(tx.GasTipCap()), GasFeeCap: third(tx.GasFeeCap())})
 }
 
-// fit turns a bid into one that replaces old, unless that is nil, and that stays within maxFee and the node's fee cap.
+// fit turns a bid into one that replaces old, unless that is nil, and that stays within most and the node's fee cap.
 //
 // A replacement must raise the max fee as well as the tip, so one at the ceiling would keep a low tip for good. The max
 // fee therefore stays well below the ceiling while it can, and an offer that can never be replaced has the highest tip.
-func (s *Submitter) fit(want bid, old *types.Transaction, gas uint64, baseFee, maxFee *big.Int) (tip, feeCap *big.Int) {
-	ceiling := s.ceiling(gas, maxFee)
+func (s *Submitter) fit(want bid, old *types.Transaction, gas uint64, baseFee *big.Int, most bid) (tip, feeCap *big.Int) {
+	ceiling := s.ceiling(gas, most.feeCap)
 	tip, feeCap = want.tip, bigMin(want.feeCap, new(big.Int).Div(new(big.Int).Lsh(ceiling, 1), big.NewInt(3)))
 	if old != nil {
 		tip, feeCap = bigMax(tip, outbid(old.GasTipCap())), bigMax(feeCap, outbid(old.GasFeeCap()))
@@ -55,9 +55,9 @@ func (s *Submitter) fit(want bid, old *types.Transaction, gas uint64, baseFee, m
 		feeCap = usual.Add(usual, common.Big1)
 	}
 	if outbid(feeCap).Cmp(ceiling) > 0 {
-		return ceiling, ceiling
+		tip, feeCap = ceiling, ceiling
 	}
-	return tip, feeCap
+	return bigMin(tip, most.tip), feeCap
 }
 
 // ceiling is the highest max fee that maxFee and the node's cap allow with that much gas.

@@ -80,10 +80,25 @@ func (r *run) waitingSince(s *slot, at position) moment {
 	return s.at
 }
 
-// isPassedOver reports whether a block could have included a slot's transaction, and did not.
-func (r *run) isPassedOver(s *slot, at position) bool {
+// waiting is what a transaction's wait says about its fee.
+type waiting int
+
+const (
+	waitsItsTurn waiting = iota
+	passedOver           // A block could have included it, and did not.
+	mustRise             // An urgent job was passed over, or the ledger may make no block until it is offered more.
+)
+
+func (r *run) howWaiting(s *slot, at position) waiting {
 	since := r.waitingSince(s, at)
-	return s.isAccepted && s.nonce == at.included && (at.head.Number > since.block || r.MayIdle && since.hasWaited(at, bumpAfter))
+	switch hasNewBlock := at.head.Number > since.block; {
+	case s.nonce != at.included:
+	case hasNewBlock && !r.IsUrgent:
+		return passedOver
+	case hasNewBlock || r.MayIdle && since.hasWaited(at, bumpAfter):
+		return mustRise
+	}
+	return waitsItsTurn
 }
 
 // moveIntoGap gives the job an earlier nonce if nothing holds one, as after a reorg. Its old transaction may still be
@@ -141,7 +156,7 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 		if !r.waitingSince(s, at).hasWaited(at, bumpAfter) {
 			return nil
 		}
-		err := r.account.offerAgain(ctx, s, at.head, r.isPassedOver(s, at), mayReplace, func() error { return offer(callOf(s.tx)) })
+		err := r.account.offerAgain(ctx, s, at.head, r.howWaiting(s, at), mayReplace, func() error { return offer(callOf(s.tx)) })
 		return r.nameBlocker(err, s, at)
 	case !isEmpty && !isStuck:
 		return nil

@@ -31,6 +31,8 @@ type Job struct {
 	Earlier types.Transactions
 
 	Replace Policy
+	// IsUrgent lets the fee rise to the maximum on any sign, also in blocks with room and on one node's word. It is for a pause.
+	IsUrgent bool
 	// MayIdle means that the ledger may make no block until a transaction offers enough. The fee then rises without blocks
 	// too, which takes it to the maximum if the ledger has halted.
 	MayIdle bool
@@ -51,6 +53,9 @@ type Call struct {
 	AccessList types.AccessList
 	// Gas is the gas limit. If it is zero, the limit is an estimate, an eighth more, and SpareGas.
 	Gas, SpareGas uint64
+	// RunGas, in place of those, is the most that the call takes where a byte of data costs 16 gas. The nodes then estimate
+	// only what this ledger charges for the data beyond that, and do not run the call.
+	RunGas uint64
 }
 
 // Policy says when a job may replace a transaction of its key that its Account did not send.

@@ -29,11 +29,12 @@ type draft struct {
 	head    ethrpc.Header
 	market  bid
 	balance *big.Int
+	maxTip  *big.Int
 }
 
 // draft estimates a call at head. A revert there cannot mean that the job is done, since that head lacks its effect.
 func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (draft, error) {
-	d, from := draft{Call: call, head: head}, a.key.Address()
+	d, from := draft{Call: call, head: head, maxTip: mostTip(a.ledger, a.maxFee)}, a.key.Address()
 	d.Value = cmp.Or(d.Value, new(big.Int))
 	var failure error
 	err := a.ledger.Parallel(ctx,
@@ -43,7 +44,10 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 			return err
 		},
 		func(ctx context.Context) error {
-			if d.Gas == 0 {
+			if d.RunGas != 0 {
+				d.Gas, failure = a.ledger.EstimateGas(ctx, ethereum.CallMsg{From: from, To: EmptyCall().To, Data: d.Data}, head.Hash)
+				d.Gas = withDataCharge(d.RunGas, d.Gas, uint64(len(d.Data)))
+			} else if d.Gas == 0 {
 				message := ethereum.CallMsg{From: from, To: d.To, Data: d.Data, Value: d.Value, AccessList: d.AccessList}
 				d.Gas, failure = a.ledger.EstimateGas(ctx, message, head.Hash)
 				d.Gas = withMargin(d.Gas, d.SpareGas)
@@ -68,6 +72,17 @@ func withMargin(estimate, spare uint64) uint64 {
 	gas := estimate + estimate/8 + spare
 	if estimate <= params.MaxTxGas-variants {
 		return min(gas, params.MaxTxGas-variants)
+	}
+	return gas
+}
+
+// withDataCharge adds to a call's RunGas, given the estimate of a transaction that only carries its bytes. A rollup such as Arbitrum
+// takes that much before the call runs. An estimate within EIP-7623's floor may be no such charge, and takes no call over Ethereum's limit.
+func withDataCharge(run, estimate, bytes uint64) uint64 {
+	charge := estimate - min(estimate, params.TxGas+bytes*params.TxDataNonZeroGasEIP2028)
+	gas, floor := run+charge+charge/8, params.TxGas+bytes*params.TxTokenPerNonZeroByte*params.TxCostFloorPerToken
+	if estimate <= floor+floor/32 {
+		return max(run, min(gas, params.MaxTxGas-variants))
 	}
 	return gas
 }
@@ -101,7 +116,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 
 	unsigned := types.DynamicFeeTx{Nonce: s.nonce, To: d.To, Value: d.Value, Data: d.Data, Gas: d.Gas, AccessList: d.AccessList}
 	fees := func() (tip, feeCap *big.Int) {
-		return submitter.fit(d.market, s.floor, d.Gas, d.head.BaseFee, a.maxFee)
+		return submitter.fit(d.market, s.floor, d.Gas, d.head.BaseFee, bid{d.maxTip, a.maxFee})
 	}
 	for attempt := 1; ; attempt++ {
 		tx, err := submitter.submit(ctx, d.head, unsigned, fees)
@@ -123,7 +138,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 		case ethrpc.IsReplacementUnderpriced(err) && !mayReplace:
 			s.floor = s.tx
 			return err
-		case tx.GasTipCapIntCmp(submitter.ceiling(d.Gas, a.maxFee)) >= 0:
+		case tx.GasTipCapIntCmp(submitter.ceiling(d.Gas, d.maxTip)) >= 0:
 			return fmt.Errorf("%w, at the most that max_fee_gwei and the node's --rpc.txfeecap allow", err)
 		}
 		if s.floor = raised(tx); attempt == maxAttempts {
@@ -138,32 +153,38 @@ func (a *Account) nextVariant() {
 	a.refusals++
 }
 
-// offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If they have taken it, and it is
-// passed over or offers less than the market asks, a new one with a higher fee takes its place, provided the key can pay that.
-func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, isPassedOver, mayReplace bool, offer func() error) error {
+// offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If they have taken it, and it offers less
+// than the market asks or may be passed over for its price, a new one with a higher fee takes its place, provided the key can pay that.
+func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, wait waiting, mayReplace bool, offer func() error) error {
 	if s.tx == nil {
 		return offer()
 	}
-	isOutbid := isPassedOver
-	if isPassedOver && s.floor == s.tx {
-		s.floor = raised(s.tx)
-	} else if !isPassedOver && s.isAccepted {
+	isOutbid := false
+	var unraised error
+	if s.isAccepted {
 		market, err := a.market(ctx, head)
 		if err != nil {
 			return err
 		}
-		isOutbid = !offersEnough(s.tx, market, head.BaseFee)
+		switch isOutbid = !offersEnough(s.tx, market, head.BaseFee); {
+		case wait == waitsItsTurn:
+		case wait == passedOver && isOverbid(s.tx.GasTipCap(), market.tip, head):
+			unraised = ErrLeftOut
+		default:
+			if isOutbid = true; s.floor == s.tx {
+				s.floor = raised(s.tx)
+			}
+		}
 	}
-	var unpaid error
 	if isOutbid {
-		if unpaid = offer(); !errors.Is(unpaid, errCannotPay) && !ethrpc.IsUnaffordable(unpaid) {
-			return unpaid
+		if unraised = offer(); !errors.Is(unraised, errCannotPay) && !ethrpc.IsUnaffordable(unraised) {
+			return unraised
 		}
 	}
 	switch err := a.ledger.Send(ctx, s.tx); {
 	case err == nil || ethrpc.IsAlreadyKnown(err):
 		s.isAccepted, s.at = true, momentAt(head)
-		return unpaid
+		return unraised
 	case ethrpc.IsReplacementUnderpriced(err) && !mayReplace:
 		return err
 	case ethrpc.IsUnderpriced(err) || ethrpc.IsOverFeeCap(err):

@@ -36,7 +36,9 @@ type pool struct {
 	requests int
 
 	balance           *big.Int
-	baseFee, leastTip int64 // of the next block
+	baseFee, leastTip int64  // of the next block
+	gasUsed, maxGas   uint64 // likewise
+	isAlone           bool
 	refuse            func(tx *types.Transaction, included uint64) error
 	hidesReceipts     bool
 	hidesPending      bool
@@ -64,6 +66,7 @@ func (p *pool) tip() *block { return p.chain[len(p.chain)-1] }
 func (p *pool) extend(txs []*types.Transaction) {
 	b := &block{ethrpc.Header{
 		Number: uint64(len(p.chain)), Hash: common.BigToHash(big.NewInt(int64(len(p.blocks) + 1))), Time: uint64(time.Now().Unix()), BaseFee: big.NewInt(p.baseFee),
+		Gas: p.gasUsed, MaxGas: p.maxGas,
 	}, txs}
 	p.chain, p.blocks[b.Hash] = append(p.chain, b), b
 }
@@ -238,6 +241,11 @@ func (*pool) Parallel(ctx context.Context, tasks ...ethrpc.Task) (err error) {
 		err = errors.Join(err, task(ctx))
 	}
 	return err
+}
+
+func (p *pool) IsAlone() (is bool) {
+	p.locked(func() { is = p.isAlone })
+	return is
 }
 
 func (p *pool) account() *txmgr.Account { return txmgr.NewAccount(p, 1, testKey, 500) }

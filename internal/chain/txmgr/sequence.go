@@ -181,7 +181,7 @@ func (l *line) fillGaps(ctx context.Context, at position, open []*orderedRun, en
 			return nil
 		}
 		s.isAccepted = false
-		err = l.account.offerAgain(ctx, s, at.head, false, false, func() error {
+		err = l.account.offerAgain(ctx, s, at.head, waitsItsTurn, false, func() error {
 			d, err := l.account.draft(ctx, at.head, EmptyCall())
 			if err != nil {
 				return err

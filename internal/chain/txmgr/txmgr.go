@@ -24,6 +24,9 @@ const (
 	maxPremium    = par << 30
 	tipMaxAgeSecs = 30
 	maxAttempts   = 6
+	// gentleFalls is how many successes in a row take a sixteenth off the premium. That undoes more than one bump, so whatever the
+	// last bump overcame has gone by then, and each further success halves it.
+	gentleFalls = 8
 )
 
 // ErrBlocked means that a pending transaction may tip too little, and that only one with less gas can replace it.
@@ -39,6 +42,7 @@ type Sender struct {
 	key       keys.Key
 	submitter *Submitter
 	maxFee    *big.Int
+	maxTip    *big.Int // at head
 
 	head     ethrpc.Header
 	included uint64 // the account's nonce at head
@@ -48,6 +52,7 @@ type Sender struct {
 	tip        *big.Int
 	tipTime    uint64
 	premium    int64
+	falls      int      // since the premium last rose
 	paidTip    *big.Int // the highest of our transactions that were included since the head before
 	paidGas    uint64   // and the sum of their gas limits
 	// realTips are what each of them paid, which is less than it offered if its max fee left no room for that.
@@ -86,6 +91,7 @@ func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) 
 		key:       key,
 		submitter: NewSubmitter(ledger, chainID, key),
 		maxFee:    inWei(maxFeeGwei),
+		maxTip:    inWei(maxFeeGwei),
 		premium:   par,
 		offers:    map[uint64]*types.Transaction{},
 		calls:     map[uint64]bid{},
@@ -112,6 +118,7 @@ func (s *Sender) Observe(ctx context.Context, head ethrpc.Header) (included uint
 func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func() (included uint64)) {
 	var included uint64
 	var suggested *big.Int
+	maxTip := mostTip(s.ledger, s.maxFee)
 	tasks = append(tasks, func(ctx context.Context) (err error) {
 		if included, err = s.ledger.Nonce(ctx, s.key.Address(), head.Hash); err != nil {
 			return fmt.Errorf("read the nonce of %s: %w", s.key.Address(), err)
@@ -131,7 +138,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		tasks = append(tasks, func(ctx context.Context) error {
 			tip, err := s.ledger.SuggestTip(ctx)
 			if err == nil {
-				suggested = goingTip(tip)
+				suggested = bigMin(goingTip(tip), maxTip)
 			} else if !hasTip {
 				return fmt.Errorf("ask for the going tip: %w", err)
 			}
@@ -148,7 +155,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		if head.Hash != s.head.Hash {
 			s.guess = s.guess.atNextHead()
 		}
-		s.head, s.included = head, included
+		s.head, s.included, s.maxTip = head, included, maxTip
 		s.noteBalance(balance)
 		s.paidTip, s.paidGas, s.realTips, s.isDisowned = common.Big0, 0, nil, false
 		for nonce, tx := range s.offers {
@@ -238,7 +245,7 @@ func (s *Sender) IsPricedOut(nonce uint64) bool {
 }
 
 // IsAtMaxFee reports whether the pending transaction with that nonce tips all that the sender may, so that nothing can replace it.
-func (s *Sender) IsAtMaxFee(nonce uint64) bool { return s.Tip(nonce).Cmp(s.maxFee) >= 0 }
+func (s *Sender) IsAtMaxFee(nonce uint64) bool { return s.Tip(nonce).Cmp(s.maxTip) >= 0 }
 
 // Rebroadcast sends the pending transaction with that nonce again, unchanged, in case the node has lost it. It does
 // nothing, and returns false, unless there is one to that address.
@@ -288,7 +295,7 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 			return Sent{}, s.explain(tx, err)
 		case !ethrpc.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		case tx.GasTipCapIntCmp(s.maxFee) == 0:
+		case tx.GasTipCapIntCmp(s.maxTip) == 0:
 			return Sent{}, fmt.Errorf("%w, %w", err, ErrAtMaxFee)
 		case tx.GasTipCapIntCmp(s.ceiling(gas)) == 0:
 			if old := s.offers[nonce]; old == nil || old.GasTipCapIntCmp(old.GasFeeCap()) < 0 {
@@ -322,9 +329,20 @@ func (s *Sender) Underbid(percent int64, send func()) {
 
 // BumpFee raises the fees of later transactions by half, which is more than any node asks for a replacement.
 func (s *Sender) BumpFee() {
-	if tip, _ := s.fees(); tip.Cmp(s.maxFee) < 0 {
+	if tip, _ := s.fees(); tip.Cmp(s.maxTip) < 0 {
 		s.premium = min(s.premium*3/2, maxPremium)
 	}
+	s.falls = 0
+}
+
+// StopOverbidding follows a head that left out the pending transaction with that nonce. It reports whether its price was not the
+// cause, and then takes later transactions back to the market rate.
+func (s *Sender) StopOverbidding(nonce uint64) bool {
+	is := isOverbid(s.Tip(nonce), s.tip, s.head)
+	if is {
+		s.premium = par
+	}
+	return is
 }
 
 // BreakTie raises the fees by the least step.
@@ -344,7 +362,7 @@ func (s *Sender) RaiseToMedian(paid *big.Int) bool {
 	if order := paid.Cmp(bigMax(offered, s.paidTip)); order < 0 || (order == 0 && !s.isDisowned) {
 		return false
 	}
-	s.tip, s.tipTime, s.premium = paid, s.head.Time, par
+	s.tip, s.tipTime, s.premium = bigMin(paid, s.maxTip), s.head.Time, par
 	return true
 }
 
@@ -399,7 +417,13 @@ func (s *Sender) StayAbove(tip *big.Int) {
 }
 
 // DecayFee lowers the fees a step toward the market rate. Call it when a transaction succeeded in time.
-func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
+func (s *Sender) DecayFee() {
+	if s.falls++; s.falls > gentleFalls && !s.head.IsFull() {
+		s.premium = max(s.premium/2, par)
+	} else {
+		s.premium = max(s.premium*15/16, par)
+	}
+}
 
 // feesFor returns the fees for a nonce, which are enough to replace our own transaction if one is pending there. That
 // surcharge ends with the nonce, so replacing our own transactions does not raise the fees of later ones.
@@ -410,7 +434,7 @@ func (s *Sender) feesFor(nonce, gas uint64) (tip, feeCap *big.Int) {
 // feesOver is feesFor with the transaction to be replaced, or nil.
 func (s *Sender) feesOver(old *types.Transaction, gas uint64) (tip, feeCap *big.Int) {
 	tip, feeCap = s.fees()
-	return s.submitter.fit(bid{tip, feeCap}, old, gas, s.head.BaseFee, s.maxFee)
+	return s.submitter.fit(bid{tip, feeCap}, old, gas, s.head.BaseFee, bid{s.maxTip, s.maxFee})
 }
 
 func (s *Sender) ceiling(gas uint64) *big.Int { return s.submitter.ceiling(gas, s.maxFee) }

@@ -16,6 +16,12 @@ const (
 	lastingShortage = 2
 )
 
+// leftOut is the last batch that tryAnotherSize has replaced.
+type leftOut struct {
+	nonce uint64
+	bytes int
+}
+
 // weighRivals follows a head that lacks the pending batch next, and may give way to a rival. Our batches in that head
 // carried some entries, and others delivered some. It reports whether those were a good part of the work.
 func (r *Relayer) weighRivals(next pendingTx, carried, byOthers uint64, now time.Time) bool {
@@ -77,6 +83,8 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 				r.sender.Rebroadcast(ctx, r.pending[i].Nonce, r.status.Contracts.Endpoint)
 			}
 			return nil
+		} else if !isOutbid && r.sender.StopOverbidding(first.Nonce) {
+			return r.tryAnotherSize(ctx, p, f)
 		} else if !r.hadRivals { // A rival that is doing the work may be our twin, so we only match what it pays.
 			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)
 			r.stayAboveCrowd()
@@ -98,6 +106,9 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 			r.pending[i].needsBump = true
 		}
 	}
+	if len(r.pending) > 0 && r.pending[0].isOverbid && !r.pending[0].needsBump {
+		return txmgr.ErrLeftOut
+	}
 	// A batch that was risked without a simulation gets one before it is offered more.
 	if slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.needsBump }) && (r.simulateNext || !r.arePendingSound(p, f)) {
 		r.abandon()
@@ -111,7 +122,7 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 			if err != nil {
 				return err
 			}
-			tx.Sent, tx.at, tx.needsBump = sent, moment{now, r.announced}, false
+			tx.Sent, tx.at, tx.needsBump, tx.isOverbid = sent, moment{now, r.announced}, false, false
 			if r.isHeldBelowCrowd(*tx) {
 				r.abandon()
 				return nil
@@ -122,6 +133,21 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 		}
 	}
 	return nil
+}
+
+// tryAnotherSize follows a head that left out the first pending batch for something other than its price. Batches of half the gas take
+// its place, for as long as there are smaller ones. The last then waits as it is, since each replacement costs an eighth more.
+func (r *Relayer) tryAnotherSize(ctx context.Context, p planner, f forecast) error {
+	first := &r.pending[0]
+	if isSmaller := r.leftOut.nonce != first.Nonce || len(first.data) < r.leftOut.bytes || r.leftOut.bytes == 0; isSmaller || !r.arePendingSound(p, f) {
+		r.leftOut = leftOut{first.Nonce, len(first.data)}
+		r.sender.Shrink(first.gas / 3 * 2)
+		r.abandon()
+		return nil
+	}
+	first.isOverbid = true
+	r.sender.Rebroadcast(ctx, first.Nonce, r.status.Contracts.Endpoint)
+	return txmgr.ErrLeftOut
 }
 
 // bumpGroup replaces the first of some pending batches in one round trip. Any that fail still need their bump.

@@ -7,9 +7,6 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
-// isFull reports whether a block may have had too little gas left for a large batch.
-func isFull(block ethrpc.Header) bool { return block.MaxGas > 0 && block.Gas >= block.MaxGas/4*3 }
-
 // crowd is what the Vault's full blocks have shown: the tip that it takes to come first, and what that is worth.
 type crowd struct {
 	// median is the head's median tip, or nil if the head had room.

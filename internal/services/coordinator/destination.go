@@ -48,7 +48,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header, now t
 			status, err = contract.Status(ctx, head.Hash)
 			return err
 		}, viewInto(&payouts, contract.RPC, contract.Custodian, head.Hash, bridge.Escrow.PackPayoutRules(), bridge.Escrow.UnpackPayoutRules))
-		if isFull(head) || isReorg || head.Number < r.crowd.expectedUntil {
+		if head.IsFull() || isReorg || head.Number < r.crowd.expectedUntil {
 			tasks = append(tasks, func(ctx context.Context) error {
 				if paid, err := contract.RPC.Tips(ctx, head.Number); err == nil { // Without it, the block counts as one with room.
 					tips = paid

@@ -24,6 +24,8 @@ type pendingTx struct {
 	plannedOn uint64
 	// needsBump is set until the transaction has been replaced by the same one at a higher fee.
 	needsBump bool
+	// isOverbid means that blocks with room leave it out at a price that cannot be the cause.
+	isOverbid bool
 	// isEarly means that the batch before it had not been included yet, although the inbox takes one delivery a block.
 	isEarly bool
 	// wasPricedOut means that a block's base fee was too high for it, so that its lateness says nothing about distance.

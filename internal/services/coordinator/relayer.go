@@ -110,7 +110,8 @@ type Relayer struct {
 	// passedOver means that the head left out a pending batch, hadOurs that it had others of ours, and hadRivals that it
 	// had a good part of the work from someone else.
 	passedOver, hadOurs, hadRivals bool
-	misses                         int         // the fee bumps since a block last included a batch of ours
+	misses                         int // the fee bumps since a block last included a batch of ours
+	leftOut                        leftOut
 	feeSettledAt                   uint64      // the last block whose receipts changed the fee
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
 	underbidAt                     common.Hash // the last head at which underbid has run

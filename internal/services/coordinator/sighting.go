@@ -9,10 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
 )
-
-// unconfirmedShare divides max_fee_gwei, to give the highest tip that a minority of the nodes can report by itself.
-const unconfirmedShare = 16
 
 // sighting is a head that has been read, and not yet adopted.
 type sighting struct {
@@ -39,7 +37,7 @@ func (r *Relayer) awaitsTips(head ethrpc.Header, tips ethrpc.Tips) bool {
 	switch {
 	case tips.IsUnconfirmed:
 		limit := new(big.Int).SetUint64(r.options.Limits.MaxFeeGwei)
-		if limit.Mul(limit, big.NewInt(params.GWei/unconfirmedShare)); !isRereading || limit.Cmp(tips.Vouched) < 0 {
+		if limit.Mul(limit, big.NewInt(params.GWei/txmgr.LoneShare)); !isRereading || limit.Cmp(tips.Vouched) < 0 {
 			limit = tips.Vouched
 		}
 		if tips = atMost(tips, limit); s.tips.Median() == nil || tips.Median().Cmp(s.tips.Median()) > 0 {

@@ -61,7 +61,7 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 		return now.Sub(closes) < blockTime/3 // It is too late for this block, unless that is long overdue.
 	}
 	// After a failure there must be time to try again. In full blocks, small batches fit the gaps, and early ones win ties.
-	if r.simulateNext || r.sendErr != nil || isFull(r.head) || blockTime < 3*sendAhead || slices.Min(r.arrivals[:]) < leastHeld {
+	if r.simulateNext || r.sendErr != nil || r.head.IsFull() || blockTime < 3*sendAhead || slices.Min(r.arrivals[:]) < leastHeld {
 		return false
 	}
 	opens := due.Add(min(lateness, 0) - sendAhead - 2*trip)

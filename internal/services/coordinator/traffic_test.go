@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -20,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
@@ -63,6 +65,8 @@ type traffic struct {
 	gasPerEntry uint64
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
 	stranger func(block uint64) uint64
+	// throttle, unless zero, is the most bytes of a transaction that blocks take, whatever it tips.
+	throttle int
 	// shownAfter is how long the nodes take to apply a block, by its number.
 	shownAfter map[uint64]time.Duration
 }
@@ -91,6 +95,7 @@ type peer struct {
 	nonce          uint64
 	nonces         map[common.Hash]uint64
 	sent, reverted int
+	wasLeftOut     bool
 	// stallEvery, unless zero, is how often it misses a step.
 	stallEvery time.Duration
 }
@@ -226,7 +231,11 @@ func (p *peer) step() {
 	if delete(p.reads, w.clock); w.clock < p.busy || (p.stallEvery > 0 && w.clock%p.stallEvery == 0) {
 		return
 	}
-	must.Do(p.relayer.Step(w.Context(), bridgetest.Start.Add(w.clock)))
+	if err := p.relayer.Step(w.Context(), bridgetest.Start.Add(w.clock)); w.throttle != 0 && errors.Is(err, txmgr.ErrLeftOut) {
+		p.wasLeftOut = true
+	} else {
+		must.Do(err)
+	}
 	for feed := range 3 {
 		must.Get(p.relayer.AddSignatures(feed, w.page(feed, 0, p.relayer.Query(feed))))
 	}
@@ -244,7 +253,8 @@ func (w *traffic) mineDestination() {
 	var tips []int64
 	for {
 		i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool {
-			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space && tx.GasTipCap().Int64() > w.crowdTip
+			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space && tx.GasTipCap().Int64() > w.crowdTip &&
+				len(tx.Data()) <= cmp.Or(w.throttle, math.MaxInt)
 		})
 		if i < 0 {
 			break

@@ -126,7 +126,7 @@ func (s *sender) job(tx *pendingTx) txmgr.Job {
 		}
 	}
 	if tx.isPause() {
-		job.Replace = txmgr.ReplaceAtOnce
+		job.Replace, job.IsUrgent = txmgr.ReplaceAtOnce, true
 	} else if s.ReplacePending {
 		job.Replace = txmgr.ReplaceStuck
 	}

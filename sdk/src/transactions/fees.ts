@@ -1,4 +1,4 @@
-import { estimateMaxPriorityFeePerGas } from 'viem/actions'
+import { estimateMaxPriorityFeePerGas, getBlock } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { type Head, refuse } from '../reading/head.ts'
 
@@ -8,11 +8,28 @@ const minTip = 1_000_000n
 /** How often the room above the base fee is halved. An eighth of it still covers the rise of one full block. */
 const maxCuts = 3n
 
+/** How many times the going tip a transaction must offer, for its price not to be why it is left out. */
+const overbidFactor = 16n
+
 const min = (a: bigint, b: bigint) => (a < b ? a : b)
 const max = (a: bigint, b: bigint) => (a > b ? a : b)
 
 /** `fees` is what a transaction offers. `wanted` is what it would offer if its node had no cap on fees. */
 export type Price = { fees: Fees; wanted: Fees }
+
+const goingTip = async ({ node }: Ledger) => minTip + (await estimateMaxPriorityFeePerGas(node))
+
+/**
+ * Whether a block that left out a transaction shows that a higher fee would not help. A fee buys a place ahead of others, and a
+ * block with room has turned nobody away for their place.
+ */
+export async function isOverbid(ledger: Ledger, head: Head, { fees }: Price): Promise<boolean> {
+  const baseFee = head.baseFeePerGas ?? 0n
+  const paid = min(fees.maxPriorityFeePerGas, fees.maxFeePerGas - baseFee)
+  if (paid < overbidFactor * (await goingTip(ledger)) + baseFee) return false
+  const { gasUsed, gasLimit } = await getBlock(ledger.node, { blockHash: head.hash })
+  return 4n * gasUsed < 3n * gasLimit
+}
 
 /** What one nonce offers: the market's price, or more once an offer has proved too low. */
 export class Bid {
@@ -22,7 +39,7 @@ export class Bid {
   async price(ledger: Ledger, head: Head): Promise<Price> {
     const baseFee = head.baseFeePerGas ?? 0n
     if (baseFee > ledger.maxFee) refuse(head, 'fee_too_high', `Gas on ${ledger.name} costs more than maxFeeGwei allows.`)
-    const suggested = minTip + (await estimateMaxPriorityFeePerGas(ledger.node))
+    const suggested = await goingTip(ledger)
     const cap = min(max(suggested + 2n * baseFee, this.#floor.maxFeePerGas), ledger.maxFee)
     const tip = min(max(suggested, this.#floor.maxPriorityFeePerGas), cap)
     const room = (cap - baseFee) >> this.#cuts

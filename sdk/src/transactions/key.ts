@@ -4,7 +4,7 @@ import type { Ledger } from '../client.ts'
 import { FailingAuthorizationError, UnconfirmedError } from '../model/errors.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { askAccount } from './account.ts'
-import { Bid, isKnown, isNonceTaken, isOverFeeCap, isUnderpriced, type Price } from './fees.ts'
+import { Bid, isKnown, isNonceTaken, isOverbid, isOverFeeCap, isUnderpriced, type Price } from './fees.ts'
 import { type Attempts, type Job, type NonceOwner, patienceBlocks, type Step } from './job.ts'
 
 /** A transaction of another run or program that holds the key's first free nonce for this many blocks is replaced. */
@@ -64,7 +64,7 @@ export class KeyNonces implements NonceOwner {
     if (!offer || this.#nonce === undefined) return true
     // No fee gets a transaction past the nonce before it, so one that waits its turn only has to keep up with the base fee.
     const isTooLow = this.#nonce === front ? waited >= patienceBlocks : offer.price.fees.maxFeePerGas < (head.baseFeePerGas ?? 0n)
-    if (isTooLow && head.number >= offer.block + patienceBlocks) {
+    if (isTooLow && head.number >= offer.block + patienceBlocks && !(await isOverbid(this.#ledger, head, offer.price))) {
       this.#bid.outbid(offer.price)
       return true
     }
