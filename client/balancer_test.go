@@ -14,9 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -98,7 +98,9 @@ func TestALoneLoadBalancerShowsNoRemovedRelease(t *testing.T) {
 
 func TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "known-4", "it gives 1 transfers", askLoneBalancer(t, 300, false))
+	if err := errors.Join(askLoneBalancer(t, 300, false), askLoneBalancer(t, 9_000, false)); err != nil {
+		t.Error(err)
+	}
 }
 
 // Some kinds of node keep the receipts of a block that they have replaced.
@@ -112,7 +114,7 @@ func TestAReceiptFromAReplacedBlockIsNoDelivery(t *testing.T) {
 			return stopped
 		}
 		return current
-	}))
+	})+ethrpc.OneNode)
 	if got, err := c.Status(t.Context(), removed.Logs[0].TxHash); !errors.Is(err, ErrUnknown) {
 		t.Errorf("it gives %+v: %v", got, err)
 	}
@@ -199,11 +201,18 @@ func TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit(t *testing.T) {
 			t.Errorf("by %s, as one of three, it gives %+v: %v", name, got, err)
 		}
 
-		// Listed alone, it is believed. The answer must then not invite a second payment, and a retry must find the first.
+		// Listed alone, it is believed only if it is said to be one node. No answer may invite a second payment, and a retry must find the first.
 		alone := dialed(t, w, mixed)
-		if _, err := alone.Status(t.Context(), tx); !errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "The nodes show no transaction") ||
+		_, waitErr := alone.Wait(t.Context(), tx, WaitOptions{})
+		_, err := alone.Status(t.Context(), tx)
+		for _, err := range []error{err, waitErr} {
+			if !errors.Is(err, ErrCannotTell) || errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), ethrpc.OneNode) {
+				t.Errorf("by %s, alone, it gives %v", name, err)
+			}
+		}
+		if _, err := dialed(t, w, mixed+ethrpc.OneNode).Status(t.Context(), tx); !errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "The nodes show no transaction") ||
 			!strings.HasSuffix(err.Error(), "retry only with the same reference") {
-			t.Errorf("by %s, alone, it gives %v", name, err)
+			t.Errorf("by %s, as one node, it gives %v", name, err)
 		}
 		if sent, err := alone.Submit(t.Context(), evmtest.Key(9), Authorization{Order: order, From: sender}); err != nil || sent.Tx != tx || !sent.Repeat {
 			t.Errorf("by %s, alone, a retry gives %+v: %v", name, sent, err)
@@ -224,7 +233,7 @@ func TestAnOldTransferUnderATagHasABoundedCostOverHTTP(t *testing.T) {
 		w.Ashgrove.Finalized = w.Ashgrove.Tip().Number - 64
 		node := served(t, w.Ashgrove)
 		var requests atomic.Int64
-		got, err := dialed(t, w, evmtest.Balance(t, func(evmtest.Request) string { requests.Add(1); return node })).Status(t.Context(), tx)
+		got, err := dialed(t, w, evmtest.Balance(t, func(evmtest.Request) string { requests.Add(1); return node })+ethrpc.OneNode).Status(t.Context(), tx)
 		if err != nil || !got[0].Final() || requests.Load() > 15 {
 			t.Errorf("after %d blocks, %d requests gave %+v: %v", blocks, requests.Load(), got, err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -52,7 +53,7 @@ func statusAcrossReorg(t *testing.T, depth int) (_ []transfer.Transfer, receipts
 			return after
 		}
 		return before
-	})).Status(t.Context(), tx)
+	})+ethrpc.OneNode).Status(t.Context(), tx)
 	if err == nil && got[0].AsOf.AshgroveHash != w.Ashgrove.Tip().Hash {
 		t.Errorf("the answer is not as of the new branch: %+v", got[0].AsOf)
 	}

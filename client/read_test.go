@@ -217,7 +217,7 @@ func TestAnAnswerTakesFewRequests(t *testing.T) {
 				requests.Add(1)
 			}
 			return node
-		}))
+		})+ethrpc.OneNode)
 		if err := c.ask(bridge); !errors.Is(err, c.want) || requests.Load() > c.most {
 			t.Errorf("%s took %d requests: %v", name, requests.Load(), err)
 		}

@@ -15,6 +15,9 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
+// errUnshown comes with ErrCannotTell, in place of the ErrUnknown of a transaction that the nodes do not show.
+var errUnshown = errors.New("retry a payment only with the same reference")
+
 // sighting is what one ledger's nodes show of a transaction. Both of its errors are ErrNotFound if they show nothing.
 type sighting struct {
 	transfers          []transfer.Transfer
@@ -68,6 +71,11 @@ func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer
 	}
 	if failure != nil {
 		return nil, fmt.Errorf("%w what became of %s: %w", ErrCannotTell, tx, failure)
+	}
+	for _, v := range tr.views {
+		if doubt := v.nodes.CheckDenial(); doubt != nil {
+			return nil, fmt.Errorf("%w; %w", v.named(doubt), errUnshown)
+		}
 	}
 	return nil, tr.unknown(false, "The nodes show no transaction %s, in a block or waiting for one. Another node may hold it, "+
 		"and another transaction may carry the same order, so retry only with the same reference", tx)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,10 +121,10 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	transfers, err := w.client.statusAt(ctx, both, w.tx)
 	isPending := err == nil && transfers[0].Stage == transfer.Pending
 	switch {
-	case errors.Is(err, ErrUnknown) || isPending && (w.inBlock != nil || w.isOurs != nil):
+	case errors.Is(err, ErrUnknown) || errors.Is(err, errUnshown) || isPending && (w.inBlock != nil || w.isOurs != nil):
 		return w.dropped(ctx, both, err)
 	case err != nil:
-		return errors.Is(err, ErrVersion1) && both.hearsay() == nil, err
+		return errors.Is(err, ErrVersion1) && both.hearsay() == nil || hasReason(err, ethrpc.Unchecked), err
 	}
 	if w.isOurs != nil {
 		if transfers = slices.DeleteFunc(transfers, func(t transfer.Transfer) bool { return !w.isOurs(t) }); len(transfers) == 0 {
@@ -155,10 +156,16 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 
 // dropped handles a transaction that has no transfer in any block. denial is nil if the transaction is in a mempool.
 func (w *waiter) dropped(ctx context.Context, both views, denial error) (over bool, _ error) {
-	was := w.inBlock
+	was, isUnshown := w.inBlock, errors.Is(denial, errUnshown)
 	switch {
-	case w.isOurs != nil && (was == nil || both.behind() != nil):
+	case w.isOurs != nil && (was == nil || both.behind() != nil || isUnshown):
 		return true, errResend // That needs no proof, because it cannot pay twice.
+	case isUnshown && was == nil:
+		return true, denial
+	case isUnshown: // It has the time to show again that it would have after a reorg.
+		height := both[was.Direction.Source()].head.Number
+		w.droppedAt = cmp.Or(w.droppedAt, height)
+		return height >= w.droppedAt+returnBlocks, denial
 	case was == nil:
 		err := both.vouchFor(nil, denial)
 		return errors.Is(err, ErrUnknown), err

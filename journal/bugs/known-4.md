@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -run LoadBalancer
 
 # One URL that balances over forked nodes can show a removed release as final
@@ -7,7 +7,7 @@ Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -
 
 **Cause.** A reader asks by number, and then checks that the node holds its head. Behind a balancer the two replies can come from different branches.
 
-**The part that is fixed.** Only a read of the state at a block's hash cannot come from another branch. So with one URL, a reader asks that state whether a reply is of its branch
+**Fix, for recent blocks.** Only a read of the state at a block's hash cannot come from another branch. So with one URL, a reader asks that state whether a reply is of its branch
 (`Quorum.Linked`, and `reading/branch.ts` in the SDK). On a mismatch it cannot tell.
 
 | Reader | What it checks |
@@ -17,7 +17,7 @@ Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -
 | The SDK | The block of an earlier payment, and the tag. A cancellation is final by the state, and not because no recent log shows it |
 | The Go client and the API | A transaction without a receipt is `pending` only if its nonce is unused |
 
-**What stays open, and why no reader can close it.**
+**What no reader can check.**
 
 - *A node that stays in the balancer on a branch that was replaced over 256 blocks ago (8,191 with EIP-2935).* The state knows no older hash, and nodes keep no old state.
   Let the balancer serve the blocks up to some height from that node, and the rest from a current one. Every reply is then one that a sound node could give, and only the two headers at the seam do not fit.
@@ -27,10 +27,13 @@ Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -
 
 A second reading confirmed both arguments, and ruled out three more ways. A balancer may split a JSON-RPC batch, so that ties no two replies together. One query of logs
 from the old block to the newest is of one branch, but providers limit its range, and it grows with the age. The inbox's cursor proves that an entry was delivered, but not by which transaction.
-To say "cannot tell" instead, a reader would have to say it of every old block and every unknown hash, also to those whose one URL is one sound node.
+
+**Fix, for the rest.** A reader says "cannot tell" of every old block and every unknown hash, unless the URL's owner declares that it is one node, by ending it in `#one-node`.
+A fragment needs no new setting in any file or flag, is never sent, and older binaries accept it. The checks of recent blocks stay on, since a declaration can be wrong.
+Two things are still believed, and are true whichever node answers: a block that has the finality tag, and the API's 404, which rests on its index. That a node which is listed alone does not lie is a trust limit, in SECURITY.md.
 
 **Test.** Those of the API, the audit and the tag fail without the fix, as do the SDK's scenes `payment of another branch` and `cancellation that the logs lack`.
-`TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo` is expected to fail: the release is 300 blocks old, on a ledger without EIP-2935.
+`TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo` was an expected failure, and `TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit` covers the unknown hash.
 
 **Cost.** With one URL, one more request and round trip for each such read of a block that is 2 to 8,191 blocks old, and for a pending transaction. The API charges it to `node_rate`.
-The audit, and an index that catches up, make up to two more for each query of logs.
+The audit, and an index that catches up, make up to two more for each query of logs. A file that lists one URL needs the declaration, or two more URLs, to read old blocks.

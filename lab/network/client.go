@@ -20,6 +20,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )
@@ -27,12 +28,21 @@ import (
 // ClientFile is the path of the config for trestle's client commands. Its key is the first wallet's.
 func (p *Plan) ClientFile() string { return p.path(clientFile) }
 
+// declared says of a lone URL that it is one node, as all of the lab's are.
+func declared(urls []string) []string {
+	if ethrpc.MayMix(urls) {
+		return []string{urls[0] + ethrpc.OneNode}
+	}
+	return urls
+}
+
 func (p *Plan) clientFile() client.File {
 	file := client.File{DeploymentFile: deploymentFile, Config: client.Config{Signers: URLs(p.WithRole(Signer))}}
 	for chain, urls := range []*[]string{&file.Ashgrove.URLs, &file.Brindle.URLs} {
 		for _, url := range p.Sockets(protocol.Side(chain)) {
 			*urls = append(*urls, url+p.nodePath())
 		}
+		*urls = declared(*urls)
 	}
 	for side, nodes := range []*client.NodeConfig{&file.Ashgrove, &file.Brindle} {
 		nodes.MaxHeadAge.Duration = p.clientHeadAge(protocol.Side(side))

@@ -55,7 +55,7 @@ func (w *wiring) gatewayConfig(m Member) any {
 		Directions: []protocol.Direction{protocol.Deposits, protocol.Payouts}, DailyOrders: 10_000,
 	}
 	for chain, ledger := range []*client.NodeConfig{&config.Ashgrove, &config.Brindle} {
-		ledger.URLs = w.dialAll(m, w.Validators(protocol.Side(chain)))
+		ledger.URLs = declared(w.dialAll(m, w.Validators(protocol.Side(chain))))
 		ledger.MaxHeadAge.Duration = w.clientHeadAge(protocol.Side(chain))
 	}
 	return &config

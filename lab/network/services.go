@@ -59,7 +59,7 @@ func (w *wiring) apiConfig(m Member) any {
 	config.GatewayURLs = URLs(w.WithRole(Gateway))
 	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
 		validators := w.Validators(protocol.Side(chain))
-		ledger.URLs = w.dialAll(m, validators)
+		ledger.URLs = declared(w.dialAll(m, validators))
 		if !w.Linked {
 			ledger.PublicURLs = URLs(validators)
 		}

@@ -49,6 +49,7 @@ const (
 	Future     Reason = "future"      // The newest block is stamped in the future.
 	CatchingUp Reason = "catching_up" // The newest block is lower than the answer needs.
 	Moved      Reason = "moved"       // The block of Quorum.At is no longer on the ledger. A new head may do.
+	Unchecked  Reason = "unchecked"   // The one URL may be a load balancer, and nothing can check this reply.
 )
 
 // ErrCannotTell matches every *CannotTellError.

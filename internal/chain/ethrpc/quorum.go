@@ -17,7 +17,7 @@ const keptHeads = 64
 // have, and each answer is that of more than half, given as soon as they agree. So a minority changes no answer and delays none,
 // whether it lies, lags or hangs. Where no answer has a majority, the error matches ErrCannotTell.
 //
-// The one node of a list of one is believed. Both of a list of two must agree, except for BestEffort.
+// The one node of a list of one is believed, but see Linked. Both of a list of two must agree, except for BestEffort.
 type Quorum struct {
 	*panel
 	effort
@@ -35,6 +35,7 @@ type panel struct {
 	seats []*seat
 	// dialled is empty if the nodes are the caller's own clients.
 	dialled  []*Node
+	mayMix   bool // See MayMix.
 	isSerial bool // See NewSerialQuorum.
 	// splitAt is when a read at a block last found too few nodes to serve it.
 	splitAt atomic.Pointer[time.Time]
@@ -87,7 +88,7 @@ func DialQuorum(chainID uint64, urls ...string) *Quorum {
 		clients[i] = dialled[i]
 	}
 	q := NewQuorum(clients...)
-	q.dialled = dialled
+	q.dialled, q.mayMix = dialled, MayMix(urls)
 	return q
 }
 

@@ -40,10 +40,15 @@ func (q *Quorum) head(ctx context.Context) (_ Header, isSplit bool, _ error) {
 		if err != nil {
 			shared = nil
 		}
-		return q.bestHead(heads, shared, func(block Header) bool {
+		best := q.bestHead(heads, shared, func(block Header) bool {
 			theirs, found := q.sharedAt(ctx, heads, block.Number)
 			return found && headerText(theirs) == headerText(block)
-		}), false, nil
+		})
+		q.trust.isAlone.Store(len(heads) == 1 || heads[1].answer.Number+1 < best.Number)
+		return best, false, nil
+	}
+	if err == nil {
+		q.trust.isAlone.Store(false)
 	}
 	// SECURITY: a liar could vouch for each block that only one honest node has yet, and then refuse to be read there.
 	if err == nil && q.isWary() {
@@ -130,7 +135,10 @@ func (q *Quorum) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 		} else if err != nil {
 			return tagged, err
 		}
-		return tagged, q.link(ctx, node, tagged.Number, tagged.Hash)
+		if err = q.link(ctx, node, tagged.Number, tagged.Hash); ReasonOf(err) == Unchecked {
+			return tagged, nil // A block that has the tag is on every later branch.
+		}
+		return tagged, err
 	})
 	return onceJoined(ctx, q, func() (_ Header, mayJoin bool, _ error) {
 		named := poll[Header]{ask: ask, wait: q.waitForBlocks}.run(ctx, q)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -15,9 +16,34 @@ import (
 // stateLasts is an age at which any node that has a block still has its state.
 const stateLasts = 25 * time.Second
 
+// OneNode ends a URL whose owner declares that it is a single node, and no load balancer. A fragment is never sent.
+const OneNode = "#one-node"
+
+const declareOrList = "if the URL is one node and no load balancer, add " + OneNode + " to it, and otherwise list three"
+
+// MayMix reports whether a list of URLs may give the replies of different nodes, with nobody to outvote them.
+func MayMix(urls []string) bool { return len(urls) == 1 && !strings.HasSuffix(urls[0], OneNode) }
+
+// CheckDenial fails with the reason Unchecked if the nodes' word that they have no such transaction proves nothing. A hash names
+// no block, so no state can show that the reply came from a node that is current.
+func (q *Quorum) CheckDenial() error {
+	if !q.mayMix {
+		return nil
+	}
+	return cannotTell(Unchecked, "the one URL shows no such transaction, as a node that lags behind it would: %s", declareOrList)
+}
+
+// believeOld is for a block whose hash the state does not know.
+func (q *Quorum) believeOld(number uint64) error {
+	if !q.mayMix {
+		return nil
+	}
+	return cannotTell(Unchecked, "block %d is too old to check that the one URL shows the right branch: %s", number, declareOrList)
+}
+
 // Linked is At for a reader that acts on what it finds by number. One URL may balance over nodes of different branches, with
 // nobody to outvote it. So Linked also asks the state of the block whether a header, a receipt or a log is of an ancestor.
-// That state knows 256 ancestors, or 8,191 with EIP-2935. Of older blocks the URL is believed.
+// That state knows 256 ancestors, or 8,191 with EIP-2935. Of older blocks it cannot tell, unless the URL ends in OneNode.
 func (q *Quorum) Linked(block Header) *Quorum {
 	linked := q.At(block)
 	linked.pinned.isLinked = q.IsOneURL()
@@ -54,8 +80,10 @@ func (q *Quorum) link(ctx context.Context, node *seat, number uint64, hash commo
 
 // linkTo is link for the ancestors of any block.
 func (q *Quorum) linkTo(ctx context.Context, node *seat, head Header, number uint64, hash common.Hash) error {
-	if !q.pinned.isLinked || number > head.Number || number+params.HistoryServeWindow < head.Number {
+	if !q.pinned.isLinked || number > head.Number {
 		return nil
+	} else if number+params.HistoryServeWindow < head.Number {
+		return q.believeOld(number)
 	}
 	if whole, isKnown := node.heads.Peek(head.Hash); isKnown {
 		head = whole
@@ -85,7 +113,9 @@ func (q *Quorum) linkTo(ctx context.Context, node *seat, head Header, number uin
 			}
 		}
 	}
-	if known != (common.Hash{}) && known != hash {
+	if known == (common.Hash{}) {
+		return q.believeOld(number)
+	} else if known != hash {
 		return cannotTell(Moved, "the node's block %d is of another branch than its block %d", number, head.Number)
 	}
 	return nil

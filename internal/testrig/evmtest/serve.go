@@ -72,7 +72,7 @@ func Balance(t testing.TB, choose func(Request) string) string {
 	return server.URL
 }
 
-// Serve puts a node on HTTP, and returns its URL. It answers one request at a time. Ledger is the node, or a wrapper of it.
+// Serve puts a node on HTTP, and returns its URL, which says that it is one node. It answers one request at a time. Ledger is the node, or a wrapper of it.
 func (n *Node) Serve(t testing.TB, ledger ethrpc.Client) string {
 	var serving sync.Mutex
 	return serve(t, func(ctx context.Context, request Request) any {
@@ -85,7 +85,7 @@ func (n *Node) Serve(t testing.TB, ledger ethrpc.Client) string {
 			return map[string]any{"id": request.ID, "error": map[string]any{"code": -32000, "message": err.Error()}}
 		}
 		return map[string]any{"id": request.ID, "result": result}
-	})
+	}) + ethrpc.OneNode
 }
 
 func serve(t testing.TB, answer func(context.Context, Request) any) string {

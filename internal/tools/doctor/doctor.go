@@ -99,6 +99,8 @@ type ledgerSettings struct {
 	maxHeadAge time.Duration
 	// skew is how far the ledger's timestamps may be ahead of this machine's clock.
 	skew time.Duration
+	// readsOldBlocks is set for a service that answers from what it finds by a block's number.
+	readsOldBlocks bool
 	// spending is nil for a service that sends nothing.
 	spending *spending
 }

@@ -28,7 +28,7 @@ func Gateway(ctx context.Context, path string) Report {
 	config, err := gateway.LoadConfig(path)
 	paying := func(l client.NodeConfig) ledgerSettings {
 		return ledgerSettings{
-			urls: l.URLs, maxHeadAge: cmp.Or(l.MaxHeadAge.Duration, client.DefaultMaxHeadAge), skew: usualSkew,
+			urls: l.URLs, maxHeadAge: cmp.Or(l.MaxHeadAge.Duration, client.DefaultMaxHeadAge), skew: usualSkew, readsOldBlocks: true,
 			spending: inBatches(params.MaxTxGas, cmp.Or(l.MaxFeeGwei, client.DefaultMaxFeeGwei)),
 		}
 	}

@@ -37,6 +37,10 @@ type ledgerView struct {
 // checkLedger checks each node separately, since a broken spare would otherwise go unnoticed until a failover. It
 // returns the first node that works, or nil.
 func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment, side protocol.Side, settings ledgerSettings) (first *ledgerView) {
+	if settings.readsOldBlocks && ethrpc.MayMix(settings.urls) {
+		r.add(Warning, side.String()+" urls", "if the URL is one node and no load balancer, add "+ethrpc.OneNode+" to it, and otherwise list three",
+			"through one URL that may be a load balancer, nothing can be told of old blocks, so reading a long history or catching up after an outage stops")
+	}
 	for i, url := range settings.urls {
 		nodes := ethrpc.Dial(deployment.End(side).ChainID, url)
 		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: deployment.End(side)}, ledgerSettings: settings, side: side, nodes: nodes}

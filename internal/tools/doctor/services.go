@@ -81,7 +81,7 @@ func Monitor(ctx context.Context, path string) Report {
 func API(ctx context.Context, path string) Report {
 	config, err := api.LoadConfig(path)
 	reading := func(l api.NodeConfig) ledgerSettings {
-		return ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew}
+		return ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew, readsOldBlocks: true}
 	}
 	report := target{
 		deployment: config.Deployment, dataDir: config.DataDir,
