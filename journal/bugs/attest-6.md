@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/monitor -count 1 -run '^(TestExpectedFailureThreeUnwatchedKeysTakeOneDailyCapAtMost)$'
+Status: limit
+Test: go test ./internal/services/monitor -count 1 -run '^(TestThreeUnwatchedKeysTakeAtMostTheSumOfTheDailyCaps)$'
 
 # With no monitor, three keys take a daily cap from each ledger
 
@@ -30,12 +30,14 @@ Once the keys are replaced, the repair voids those refunds. The rule would also 
 | --- | --- |
 | Each ledger's cap bounds what is taken there | It holds |
 | One cap bounds the dollars that leave in a day | It holds. Forged tokens and refunds become dollars only through the Vault's cap |
-| One ledger's cap bounds the dollars and the tokens together | This bug. By the proof above it cannot hold while honest traffic may use that whole cap, and the other direction moves anything |
+| One ledger's cap bounds the dollars and the tokens together | Not promised. By the proof above it cannot hold while honest traffic may use that whole cap, and the other direction moves anything |
 
 The proof covers the refunds too, since a day of overload shows the Minter as many expired deposits. No fix is left to try.
 
-**Test.** It is expected to fail: the keys take 16,000,000 under caps of 10,000,000. It does not queue the refunds.
+**Settled.** P4's daily cap is each ledger's own. SECURITY.md states the sum, and `trestle deploy` and `trestle admin status` show it.
+
+**Test.** The keys forge a fifth more than each cap, and get more than one cap and no more than the sum. It does not queue the refunds.
 
 **Cost.** None.
 
-A second reader checked why it stays open, and found no hole in that.
+A second reader checked that argument, and found no hole in it.

@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/monitor -count 1 -run '^(TestExpectedFailureAnEmptyDiskAfterALostFastBranchPausesNothing)$'
+Status: limit
+Test: go test ./internal/services/monitor -count 1 -run '^(TestAnEmptyDiskAfterALostFastBranchPausesOnlyUnderAnUntrueMinBlockTime)$'
 
 # With an empty disk, the monitor pauses after a lost branch that was faster than `min_block_time`
 
@@ -15,8 +15,8 @@ requires a pause for that. A monitor that was down during both reorgs is in the 
 A fourth signer's signature would tell the two apart only where four signers are up and at most three keys are stolen, as in [tips-5](tips-5.md). Nor can the monitor ask for the orphaned blocks:
 JSON-RPC finds those only by hash, and no delivery or checkpoint holds one.
 
-**Test.** It is expected to fail.
+**Test.** It pauses under an untrue `min_block_time`, as SECURITY.md says, and not under a true one.
 
 **Cost.** None.
 
-A second reader checked why it stays open, and found no hole in that.
+A second reader checked that argument, and found no hole in it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatIsDownOrLagsIsNoHaltedSource$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatFailsForLessThanMaxHeadAgePausesNothing$'
 
 # As a halt ended, a lagging node or a frozen monitor got an honest bridge paused
 
@@ -9,7 +9,7 @@ Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatIsDownOrL
 
 **Cause.** The monitor counted the halt, which says nothing about whether it has ended.
 
-**Fix.** It counts from when the limit is passed, and only while the node answers. The rule for absences is deleted.
+**Fix.** It counts from when the limit is passed, and only while the monitor runs. The rule for absences is deleted.
 
 **Test.** Its case of a node 40 s behind fails without the fix. Both original cases pass now. Two tests of known-7 now allow the added minute.
 

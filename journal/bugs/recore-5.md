@@ -1,7 +1,9 @@
-Status: fixed
-Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatIsDownOrLagsIsNoHaltedSource$'
+Status: withdrawn
+Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatFailsForLessThanMaxHeadAgePausesNothing$'
 
 # A node that went down during a halt got an honest bridge paused
+
+**Withdrawn.** Since [unreachable-source](unreachable-source.md), a node that stays down does cause this pause, and one that is back within `max_head_age` does not.
 
 **Found by** an independent test of the fix of [known-7](known-7.md), which caused it. No release had it.
 

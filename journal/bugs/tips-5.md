@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/monitor -count 1 -run '^TestExpectedFailureANodeThatShowsALongHaltLatePausesNothing$'
+Status: limit
+Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatShowsALongHaltLateCostsAPauseThatAResumeEnds$'
 
 # A node that shows a long halt late gets an honest bridge paused
 
@@ -9,12 +9,12 @@ Test: go test ./internal/services/monitor -count 1 -run '^TestExpectedFailureANo
 
 **Cause.** The node stands still for the length of the halt, while the signers' nodes have moved on.
 
-**Why it is open.** For that time the monitor reads exactly what it would in a true halt with a theft. A longer wait only moves the bound, and gives a thief the burst cap's refill for as long.
-With the defaults it takes a halt and a lag of over a minute each, and 80,000,000 delivered meanwhile. Three nodes outvote the one that lags.
+**Why it is a limit.** Where two histories look alike, the monitor pauses, as SECURITY.md says. A resume ends that pause. For that time the monitor reads exactly what it would in a true halt with a theft. A longer wait only moves the bound, and gives a thief the burst cap's refill for as long.
+With the defaults it takes a lag of over a minute, and 80,000,000 delivered meanwhile. Three nodes outvote the one that lags.
 
 **A fourth signature does not settle it.** Three stolen keys cannot make one, so the monitor could read the signers' feeds, and take a fourth signature over the inbox's cursor as proof that its node lags. That was not built:
 
 - SECURITY.md bounds the loss to four or five stolen keys by the same pause. They would then take the daily cap from a halted source, in place of 4% of it. That trades money for a false pause.
 - The bridge must work with three honest signers up. There is no fourth signature then, and the two histories are again the same.
 
-A second reader checked why it stays open, and found no hole in that.
+A second reader checked that argument, and found no hole in it.

@@ -23,7 +23,7 @@ type Config struct {
 
 	// Lookback is how far a monitor with no bookmark goes back.
 	Lookback service.Duration `toml:"lookback"`
-	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero means no limit.
+	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero stands for a part of its daily cap.
 	MaxUnverified protocol.Amount `toml:"max_unverified"`
 
 	Ashgrove LedgerConfig `toml:"ashgrove"`

@@ -431,13 +431,14 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 func TestBlindMonitorPausesOnlyPastItsLimit(t *testing.T) {
 	w := start(t)
 	w.run(2 * time.Second) // Nothing final is left to conflict with.
+	w.config.MaxUnverified = 1_400_000 * unit
+	w.restart()
 	w.nodes[ashgrove].Down = true
 	w.forge(brindle, 4, w.loot(brindle, 250_000*unit))
 	w.run(time.Minute)
 	w.wantRunning()
 	w.wantAlert(monitor.Blind, ashgrove)
 
-	w.config.MaxUnverified = 1_400_000 * unit
 	w.restart()
 	w.run(30 * time.Second)
 	w.wantRunning()

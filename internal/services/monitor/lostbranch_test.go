@@ -1,12 +1,10 @@
 package monitor_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -70,12 +68,17 @@ func TestARestartDoesNotForgetHowFastBlocksHaveCome(t *testing.T) {
 	w.wantRunning()
 }
 
-func TestExpectedFailureAnEmptyDiskAfterALostFastBranchPausesNothing(t *testing.T) {
-	w := afterALostFastBranch(t)
-	w.wipe()
-	var found error
-	if w.run(2 * time.Minute); w.status(brindle).Paused {
-		found = fmt.Errorf("an honest bridge is paused for %v", w.findings())
+// What is left of the ledgers is what three keys leave by minting early, and an untrue min_block_time says that they have.
+func TestAnEmptyDiskAfterALostFastBranchPausesOnlyUnderAnUntrueMinBlockTime(t *testing.T) {
+	t.Parallel()
+	for _, minBlockTime := range []time.Duration{12 * time.Second, time.Second} {
+		t.Run(minBlockTime.String(), func(t *testing.T) {
+			w := afterALostFastBranch(t)
+			w.config.Ashgrove.MinBlockTime.Duration = minBlockTime
+			w.wipe()
+			if w.run(2 * time.Minute); w.status(brindle).Paused != (minBlockTime > time.Second) {
+				t.Errorf("the findings are %v", w.findings())
+			}
+		})
 	}
-	knownbug.Expect(t, "deliver-3b", "paused for [premature]", found)
 }

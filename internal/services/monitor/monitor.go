@@ -127,19 +127,16 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	for side, w := range m.watchers {
 		if headErrs[side] == nil {
 			updates[side].watching = w.bookmark.Standstill.At.Equal(lastStep) && now.Sub(lastStep) <= maxStepTime
-			w.bookmark.Standstill.answered(w.head.Hash, now)
+			w.bookmark.Standstill.At = now
 		}
 	}
 	m.followMoves(headErrs)
 	m.observe(updates, now)
 	// SECURITY: the monitor first acts on what the states that it already has can prove. That needs no request, so neither
 	// an unresponsive node nor a slow log query can prevent or delay the pause.
+	watched := min(max(now.Sub(lastStep), 0), maxStepTime) // The monitor's own absence says nothing about a node.
 	for _, w := range m.watchers {
 		m.verify(w, now)
-		var watched time.Duration
-		if updates[w.side.Other()].watching {
-			watched = max(now.Sub(lastStep), 0)
-		}
 		m.limitUnverified(w, watched, now)
 	}
 	pauseErr := m.enforceBoth(ctx, now)

@@ -7,20 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/internal/services/monitor/judge"
 )
 
-// haltedCapDivisor gives the part of its daily cap that an inbox may consume beyond a halted source's last block. A node
-// that is stuck looks the same, and an honest bridge that runs at its cap takes an hour to deliver so much.
-const haltedCapDivisor = 25
+// defaultCapDivisor gives the part of its daily cap that an inbox may consume beyond what the source's node shows, unless
+// max_unverified is set. An honest bridge that runs at its cap takes an hour to deliver so much.
+const defaultCapDivisor = 25
 
-// Standstill is a node's head, for how long it has answered with that while the other inbox was over the limit, and when it last answered.
+// Standstill is for how long the monitor has seen a node fail to vouch for the other inbox, and when that node last answered.
 type Standstill struct {
-	Head common.Hash   `json:"head"`
-	For  time.Duration `json:"for"`
-	At   time.Time     `json:"at"`
+	For time.Duration `json:"for"`
+	At  time.Time     `json:"at"`
 }
 
 // Resume is an end's last resume, and what its inbox had consumed by then. The admin has vouched for that much.
@@ -33,14 +30,6 @@ type Resume struct {
 type Vouched struct {
 	Sent  judge.Values `json:"sent"`
 	Final judge.Values `json:"final"`
-}
-
-// answered takes an answer of the node.
-func (s *Standstill) answered(head common.Hash, now time.Time) {
-	if s.Head != head {
-		s.For = 0
-	}
-	s.Head, s.At = head, now
 }
 
 // readResume notes a new resume. Where that block's state is gone, the admin has vouched for no lane that has moved since.
@@ -80,7 +69,9 @@ func (w *watcher) beyond(source judge.Values) *big.Int {
 
 func (w *watcher) unverified() *big.Int { return w.beyond(w.bookmark.Vouched.Final) }
 
-// limitUnverified bounds a theft that no block of the source can prove yet. The source's node has answered throughout the last watched.
+// limitUnverified bounds a theft that no block of the source can prove yet. The monitor has been running throughout the last watched.
+//
+// SECURITY: a source that has halted, and a node that is down or far behind, all hide a theft, and a thief may have caused any of them.
 func (m *Monitor) limitUnverified(w *watcher, watched time.Duration, now time.Time) {
 	w.noteVouched()
 	source := m.watchers[w.side.Other()]
@@ -90,8 +81,8 @@ func (m *Monitor) limitUnverified(w *watcher, watched time.Duration, now time.Ti
 	value, limit, rule := w.unverified(), m.config.MaxUnverified, "max_unverified is"
 	still, wait := &source.bookmark.Standstill, time.Duration(0)
 	if limit == 0 {
-		value, limit, rule = w.beyond(w.bookmark.Vouched.Sent), w.status.Caps().Daily/haltedCapDivisor, "while that node shows no new block the limit is"
-		// Honest deliveries mean that the source has moved on, however long it stood before. The node gets this long to show that.
+		value, limit, rule = w.beyond(w.bookmark.Vouched.Sent), w.status.Caps().Daily/defaultCapDivisor, "the default limit is"
+		// Honest deliveries mean that the source has moved on. The node gets this long to show that.
 		wait = source.settings.MaxHeadAge.Duration
 	}
 	if still.For += watched; value.Cmp(new(big.Int).SetUint64(uint64(limit))) <= 0 {

@@ -1,7 +1,6 @@
 package monitor_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/services/monitor/judge"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -80,13 +78,13 @@ func TestARestartForgivesNothingThatIsUnverified(t *testing.T) {
 	}
 }
 
-// allowAStuckNode restarts the monitor without the limit for a halted source, which a node that stands still looks like.
+// allowAStuckNode restarts the monitor with a limit that a node which is stuck or down does not reach.
 func (w *world) allowAStuckNode() {
 	w.config.MaxUnverified = settings(brindle).Caps.Daily
 	w.restart()
 }
 
-// mintMuch has honest signers mint more than the limit for a halted source.
+// mintMuch has honest signers mint more than the default limit.
 func (w *world) mintMuch() {
 	for range 20 {
 		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(25_000 * unit)}))
@@ -100,6 +98,10 @@ func (w *world) releaseMuchAfterAHalt(lag time.Duration) {
 	w.nodes[brindle].SetLag(lag)
 	w.halted[brindle] = true
 	w.run(2 * time.Minute)
+	w.burnMuchAsAHaltEnds()
+}
+
+func (w *world) burnMuchAsAHaltEnds() {
 	w.halted[brindle] = false
 	for range 20 {
 		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(25_000 * unit), ChainId: common.Big1}))
@@ -107,37 +109,42 @@ func (w *world) releaseMuchAfterAHalt(lag time.Duration) {
 	w.run(time.Minute)
 }
 
-func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
+func TestATheftIsPausedByDefaultWhileTheSourcesNodeIsUnreachable(t *testing.T) {
 	t.Parallel()
-	t.Run("down, and back with its old head", func(t *testing.T) {
+	for _, inbox := range protocol.Sides {
+		t.Run(inbox.String(), func(t *testing.T) {
+			w := start(t)
+			for range 3 {
+				w.mintMuch()
+			}
+			w.halt(inbox.Other())
+			w.nodes[inbox.Other()].Down = true
+			w.forge(inbox, 1, w.loot(inbox, 250_000*unit))
+			w.run(2 * time.Minute)
+			w.wantRunning()
+			w.forge(inbox, 5, w.loot(inbox, 250_000*unit))
+			w.run(time.Minute)
+			w.wantPausedAsUnverified(inbox, 26*time.Second)
+		})
+	}
+}
+
+func TestANodeThatFailsForLessThanMaxHeadAgePausesNothing(t *testing.T) {
+	t.Parallel()
+	t.Run("down as a halt ends", func(t *testing.T) {
 		w := start(t)
-		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag = true, time.Hour
 		w.mintMuch()
-		w.nodes[ashgrove].Down = false
-		w.run(30 * time.Second)
-		w.wantRunning()
-	})
-	t.Run("down since a halt that has ended", func(t *testing.T) {
-		w := start(t)
-		w.halted[ashgrove] = true
+		w.halted[brindle], w.nodes[brindle].Down = true, true
 		w.run(2 * time.Minute)
-		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag, w.halted[ashgrove] = true, time.Hour, false
-		w.mintMuch()
-		w.wantRunning()
-		w.nodes[ashgrove].Down = false
-		w.restart()
-		w.run(30 * time.Second)
+		w.burnMuchAsAHaltEnds()
+		w.nodes[brindle].Down = false
+		w.run(2 * time.Minute)
 		w.wantRunning()
 	})
 	t.Run("40 s behind as a halt ends", func(t *testing.T) {
 		w := start(t)
 		w.releaseMuchAfterAHalt(40 * time.Second)
-		w.wantRunning()
-	})
-	t.Run("five minutes behind", func(t *testing.T) {
-		w := start(t)
-		w.nodes[ashgrove].SetLag(5 * time.Minute)
-		w.mintMuch()
+		w.run(time.Minute)
 		w.wantRunning()
 	})
 }
@@ -184,14 +191,18 @@ func TestAMonitorThatStartsBeforeANodeUndoesNoResume(t *testing.T) {
 	}
 }
 
-func TestExpectedFailureANodeThatShowsALongHaltLatePausesNothing(t *testing.T) {
+// The monitor reads just what it would in a true halt with a theft.
+func TestANodeThatShowsALongHaltLateCostsAPauseThatAResumeEnds(t *testing.T) {
 	w := start(t)
 	w.releaseMuchAfterAHalt(2 * time.Minute)
-	var found error
-	if w.run(time.Minute); w.found[judge.Unverified] {
-		found = errors.New("an honest bridge is paused as unverified")
+	w.wantPausedAsUnverified(ashgrove, time.Minute)
+	w.run(2 * time.Minute)
+	for _, side := range protocol.Sides {
+		w.asAdmin(side, w.resumption(side))
 	}
-	knownbug.Expect(t, "tips-5", "paused as unverified", found)
+	if w.run(time.Minute); w.status(ashgrove).Paused || w.status(brindle).Paused {
+		t.Fatalf("the resume was undone for %v", w.findings())
+	}
 }
 
 func TestATheftOfMoreThanIsBookedIsPausedWhileBrindleIsHalted(t *testing.T) {

@@ -51,7 +51,7 @@ func TestAWindDownPausesNothing(t *testing.T) {
 		"current nodes":             func(*world) {},
 		"Ashgrove's node stops":     func(w *world) { w.nodes[ashgrove].Lag = 3 * time.Minute },
 		"Brindle's node stops":      func(w *world) { w.allowAStuckNode(); w.nodes[brindle].Lag = 3 * time.Minute },
-		"Brindle's node is delayed": func(w *world) { w.runBesideASlowNode(brindle, 270*time.Second) },
+		"Brindle's node is delayed": func(w *world) { w.allowAStuckNode(); w.runBesideASlowNode(brindle, 270*time.Second) },
 	} {
 		for _, first := range protocol.Sides {
 			t.Run(fmt.Sprint(first, " first, ", name), func(t *testing.T) {
