@@ -1,12 +1,21 @@
 package protocol
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // CapLimits are the most value that an inbox consumes: Daily in any 24 hours, and at any moment what is in a token
 // bucket that holds Burst and takes Refill to fill.
 type CapLimits struct {
 	Daily, Burst Amount
 	Refill       time.Duration
+}
+
+// DescribeExposure says what a quorum of signers can take in a day under both ledgers' caps. Neither ledger sees what the other has paid.
+func DescribeExposure(ashgrove, brindle CapLimits) string {
+	return fmt.Sprintf("Unless the bridge is paused, a quorum of stolen signer keys can take %s dollars in a day: %s on Ashgrove and %s on Brindle.",
+		ashgrove.Daily+brindle.Daily, ashgrove.Daily, brindle.Daily)
 }
 
 // DefaultCaps are those of a new deployment's inbox on each side. Both buckets refill at five times the value of peak

@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./client ./internal/services/gateway/treasury -run 'TestARepairVoidsSignedOrders|TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause'
+Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./client ./internal/services/gateway/treasury -run 'TestARepairVoidsSignedOrders|TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause' && go test ./internal/tools/admin -run TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery
 
 # A dropped order or treasury batch paid again after a repair
 
@@ -13,11 +13,14 @@ Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./client ./in
 No type, layout or stored form changes, and nor does any signature until a first repair. A bound on deadlines was rejected: it refuses long-lived orders on every bridge, and a batch has no deadline.
 
 **What no contract can refuse.** An owner's own `deposit`, `burn` or unlinked batch has the same hole. Its bytes are those of a new payment by a program that follows the docs, so an end must take both or neither.
-What it does commit to is the exact fee, so [the runbook](../../docs/runbooks/recovery.md#4-plan-the-repair-and-schedule-it) has the admin raise the fees by a gwei (`testAnotherFeeShutsThoseOut`).
-`repair` does not do that itself, since the ledgers cannot tell a reorg from a theft, and a bridge without fees would begin to refuse callers that send none.
+What it does commit to is the exact fee, so a gwei more shuts it out (`testAnotherFeeShutsThoseOut`). At first the runbook left that to the admin, who could forget it.
+Now `repair` raises the fees in the transaction that repairs that ledger, wherever a delivered transfer is missing from it, and `resume` requires the repair. The ledgers cannot tell a reorg from a theft, so only `--keep-fees` leaves it out.
+A check in `resume` was considered instead. It needs the fees from before the pause, which only old state or an unbounded search of logs gives, and an admin who had forgotten would lose a second timelock.
 The clients' single payments also have a deadline of an hour, which is far less than a timelock.
+
+**The contracts of 530cbd75** cannot be changed, and take a dropped signed order from anyone who pays the new fee. Until a bridge has moved from them, the runbook has it resume only after such orders have expired.
 
 **Test.** The treasury's test was an expected failure. Three planted bugs show that an invariant notices the check's removal.
 
-**Cost.** A signed order takes 6,300 gas more, or 33 in a batch of 500. After a repair, clients make one more request for each block that they read, unpaid orders must be signed again,
+**Cost.** A signed order takes 6,300 gas more, or 33 in a batch of 500. After a theft, a direct caller that does not ask `feeFor` is refused, unless the admin keeps the fees. After a repair, clients make one more request for each block that they read, unpaid orders must be signed again,
 and the gateway and the signing clients of 530cbd75 no longer work. With [attest-4b](attest-4b.md), the Vault has 21 bytes to spare and the Minter 34, so the test of their sizes asks for 20, in place of 300 and 1,400.

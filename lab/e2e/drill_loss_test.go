@@ -121,11 +121,11 @@ func (d *lossDrill) recoverWithoutRefill() {
 	})
 	d.admin("done", "pause", "--send")
 	d.rotate(stolen...)
-	d.adminFails("first send", "repair", "--send")
+	d.adminFails("first send", "repair", keepFees, "--send")
 	if !d.status(deployed.Ashgrove).WindingDown {
 		d.adminFails("needs a repair first", "wind-down", "--send")
 	}
-	d.admin("brindle: done", "repair", "--no-refill", "--send", "--wait")
+	d.admin("brindle: done", "repair", keepFees, "--no-refill", "--send", "--wait")
 	d.adminFails("not resuming", "resume", "--force", "--send")
 }
 

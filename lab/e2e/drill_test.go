@@ -174,16 +174,19 @@ func (w *world) rotate(names ...string) {
 	}
 }
 
+// keepFees is for the users' load, which never asks what the fees are.
+const keepFees = "--keep-fees"
+
 // repairAndResume is steps 4 to 7.
 func (d *drill) repairAndResume() {
 	d.t.Helper()
-	d.admin("Nothing was sent", "repair", "--wait")
-	d.adminFails("is not scheduled", "repair", "--check")
+	d.admin("Nothing was sent", "repair", keepFees, "--wait")
+	d.adminFails("is not scheduled", "repair", keepFees, "--check")
 	report := d.audit()
 	if report.Shortfall == 0 {
-		d.admin("Not executed yet", "repair", "--send")
+		d.admin("Not executed yet", "repair", keepFees, "--send")
 	} else {
-		d.adminFails("first send "+report.Shortfall.String(), "repair", "--send")
+		d.adminFails("first send "+report.Shortfall.String(), "repair", keepFees, "--send")
 		end, amount := deployed.Ashgrove, fmt.Sprint(uint64(report.Shortfall))
 		d.cast(network.IssuerKey, protocol.Ashgrove, end.Token.Hex(), "mint(address,uint256)", end.Custodian.Hex(), amount)
 	}
@@ -191,9 +194,9 @@ func (d *drill) repairAndResume() {
 	if slices.ContainsFunc(report.Faults, func(f audit.Finding) bool { return f.Kind == audit.BadDebt }) {
 		calls++
 	}
-	d.admin(fmt.Sprintf("exactly the %d calls", calls), "repair", "--check")
-	d.admin("brindle: done", "repair", "--send", "--wait")
-	d.admin("Nothing to do", "repair")
+	d.admin(fmt.Sprintf("exactly the %d calls", calls), "repair", keepFees, "--check")
+	d.admin("brindle: done", "repair", keepFees, "--send", "--wait")
+	d.admin("Nothing to do", "repair", keepFees)
 
 	report = d.audit()
 	if !report.Sound || report.Backing != report.Supply+report.InFlight.Deposits+report.InFlight.Payouts {

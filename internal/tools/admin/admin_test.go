@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -184,6 +185,7 @@ func TestEverySettingIsScheduledShownAndReached(t *testing.T) {
 		}
 	}
 	w.shows("admin         " + theAdmin.Hex())
+	w.shows(fmt.Sprintf("can take %s dollars in a day", w.Status(protocol.Ashgrove).Caps().Daily+w.Status(protocol.Brindle).Caps().Daily))
 	w.carryOut(newcomer, Candidate{Owner: newcomer}.Accept(w.ends))
 }
 

@@ -137,8 +137,8 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 			}
 			w.Must(w.Deliver(direction, forged))
 			calls := w.planRepair()
-			if w.send(calls...); len(calls) != 3 {
-				w.t.Errorf("the second repair has %d calls, and needs one for each inbox and a refill", len(calls))
+			if w.send(calls...); len(calls) != 4 {
+				w.t.Errorf("the second repair has %d calls, and needs one for each inbox, a refill and new fees", len(calls))
 			}
 			w.send(w.planResume()...)
 		}},
@@ -425,7 +425,7 @@ func TestNoCommandPassesOverADoubtInSilence(t *testing.T) {
 		if _, err := (Repair{Bridge: w.bridge}).Check(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot tell whether deposit 0/2") {
 			t.Errorf("the guardian is told %v", err)
 		}
-		if said, err := (Repair{Bridge: w.bridge, Force: true}).Check(t.Context()); !strings.Contains(said, "the 2 calls") || err != nil {
+		if said, err := (Repair{Bridge: w.bridge, Force: true}).Check(t.Context()); !strings.Contains(said, "the 3 calls") || err != nil {
 			t.Errorf("a forced check gives %q, %v", said, err)
 		}
 	})
@@ -515,5 +515,29 @@ func TestAPlanTakesNoOlderRepairOnTrust(t *testing.T) {
 	w.send(w.planResume()...)
 	if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Owed != remittance {
 		t.Errorf("the debt was not restored:\n%s", r)
+	}
+}
+
+func TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery(t *testing.T) {
+	t.Parallel()
+	for _, direction := range protocol.Directions {
+		w := newDeepWorld(t)
+		source := w.Source(direction)
+		before := source.Tip().Number
+		w.Send(direction, remitter, relative, remittance)
+		kept := source.Tip().Txs
+		w.Relay()
+		source.Rewind(before)
+		w.send(w.planRepair()...)
+		if again := w.plan(Repair{Bridge: w.bridge}.Task()); len(again) > 0 {
+			t.Errorf("a second run has %d more calls", len(again))
+		}
+		w.send(w.planResume()...)
+		if err := bridge.Explain(source.Mine(kept[0])); err == nil || !strings.Contains(err.Error(), "WrongFee") {
+			t.Errorf("the dropped transaction from %s gives %v", direction.Source(), err)
+		}
+		if fees := w.Status(direction.Destination()).Terms.FeesGwei; fees != [protocol.Lanes]uint64{} {
+			t.Errorf("the other ledger's fees have become %v", fees)
+		}
 	}
 }

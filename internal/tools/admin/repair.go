@@ -19,6 +19,8 @@ type Repair struct {
 	Force bool
 	// NoRefill lets the plan run while the Escrow is short, for a loss that a wind-down will share.
 	NoRefill bool
+	// KeepFees is the admin's word that no reorg has dropped a delivered transfer, which the ledgers cannot tell from a theft.
+	KeepFees bool
 }
 
 // Task proposes the plan, as one command for each ledger unless it is very large.
@@ -66,7 +68,11 @@ func (p Repair) plan(ctx context.Context) (proposal Proposal, mismatches []error
 	// The Vault comes first, because only its repair can fail for lack of backing.
 	for _, side := range protocol.Sides {
 		r := p.Bridge.readAudited(ctx, snapshot, side)
-		calls, scheduled := r.callsOf(plan.Commands(side)), r.roles().Scheduled
+		commands := plan.Commands(side)
+		if !p.KeepFees && r.err == nil && mayHaveDropped(plan, side) && repairs(commands, r.contract) {
+			commands[len(commands)-1] = append(commands[len(commands)-1], r.feeRise())
+		}
+		calls, scheduled := r.callsOf(commands), r.roles().Scheduled
 		if r.err != nil {
 			return Proposal{}, nil, r.err
 		}
@@ -92,6 +98,33 @@ func (p Repair) plan(ctx context.Context) (proposal Proposal, mismatches []error
 		proposal.Obstacle = p.Bridge[protocol.Ashgrove].shortBy(plan.Shortfall)
 	}
 	return proposal, mismatches, nil
+}
+
+// mayHaveDropped reports whether this incident has delivered a transfer that a ledger does not show.
+func mayHaveDropped(plan *repair.Plan, source protocol.Side) bool {
+	return slices.ContainsFunc(plan.Inbox(source.Other()).Lanes[:], func(lane history.LaneResult) bool {
+		return slices.ContainsFunc(lane.Unbacked, func(delivery history.Unbacked) bool { return !delivery.IncidentIsOver })
+	})
+}
+
+// repairs reports whether a ledger's inbox has yet to be repaired by some commands.
+func repairs(commands []repair.Command, contract *Contract) bool {
+	return slices.ContainsFunc(slices.Concat(commands...), func(call repair.Call) bool { return call.To == contract.Inbox })
+}
+
+// feeRise returns the call that adds a gwei to each lane's fee.
+//
+// SECURITY: a node may have kept a dropped transaction whose transfer was delivered, and nothing else in it says when it was made. It
+// must pay exactly the fee. The rise is a part of the ledger's last command, so a resume, which requires the repair, never comes before it.
+func (r *viewBatch) feeRise() repair.Call {
+	terms := r.status.Terms
+	for lane := range terms.FeesGwei {
+		terms.FeesGwei[lane]++
+	}
+	return repair.Call{
+		To: r.endpoint(), Data: endpoint.PackSetTerms(terms), Timelocked: true,
+		Summary: fmt.Sprintf("raise the fees to %v gwei, so that no transaction which a reorg dropped can pay again", terms.FeesGwei),
+	}
 }
 
 func (r *viewBatch) callsOf(commands []repair.Command) (calls []Call) {

@@ -148,7 +148,7 @@ func TestARepairIsOneCommandForEachLedgerAndNeedsItsBacking(t *testing.T) {
 	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: relative, Amount: remittance}))
 	w.forgeMint(newcomer, remittance)
 	calls := w.planRepair()
-	if commands := must.Get(packFor(theAdmin, calls)); len(commands) != 2 || len(commands[0].calls) != 3 {
+	if commands := must.Get(packFor(theAdmin, calls)); len(commands) != 2 || len(commands[0].calls) != 4 {
 		t.Fatalf("there are %d commands, and the first is to %s", len(commands), commands[0].summary())
 	}
 	w.take(1)

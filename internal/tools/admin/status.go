@@ -21,15 +21,22 @@ import (
 // Status prints each ledger's settings, roles and scheduled changes. A ledger that cannot be read does not hide the other.
 func Status(ctx context.Context, contracts []*Contract, out io.Writer) error {
 	texts, failures := make([]string, len(contracts)), make([]error, len(contracts))
+	var read [len(protocol.Sides)]*bridge.Status
 	tasks := make([]ethrpc.Task, len(contracts))
 	for i, contract := range contracts {
 		tasks[i] = func(ctx context.Context) error {
-			texts[i], failures[i] = contract.read(ctx).describe()
+			r := contract.read(ctx)
+			if texts[i], failures[i] = r.describe(); failures[i] == nil {
+				read[contract.Side] = &r.status
+			}
 			return nil
 		}
 	}
 	err := contracts[0].Nodes.Parallel(ctx, tasks...)
 	fmt.Fprint(out, strings.Join(texts, ""))
+	if a, b := read[protocol.Ashgrove], read[protocol.Brindle]; a != nil && b != nil {
+		fmt.Fprintln(out, protocol.DescribeExposure(a.Caps(), b.Caps()))
+	}
 	return errors.Join(append(failures, err)...)
 }
 

@@ -52,6 +52,7 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 	}); err != nil {
 		return err
 	}
+	fmt.Fprintln(options.Out, protocol.DescribeExposure(deployers[protocol.Ashgrove].settings.Caps, deployers[protocol.Brindle].settings.Caps))
 	if plan.Rehearsal {
 		fmt.Fprintln(options.Out, "This is a rehearsal: its admin and timelock are not fit for real money.")
 	}

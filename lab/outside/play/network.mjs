@@ -223,6 +223,7 @@ export class Network {
 
   /** Runs the `trestle` command. A `timeout` or an `abort` signal ends it by SIGKILL, and leaves `code` null. */
   run(args, timeout = 60_000, abort = undefined) {
+    if (args[0] === 'admin' && args[1] === 'repair') args = [...args, '--keep-fees'] // Users and judges go by the fees of the plan.
     const env = { TRESTLE_CLIENT: join(this.dir, 'client.toml'), XDG_CACHE_HOME: join(this.dir, 'cache') }
     const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env }
     return new Promise((resolve) => {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
@@ -154,7 +156,14 @@ func (w *World) Send(direction protocol.Direction, from, to common.Address, amou
 	if direction == protocol.Payouts {
 		data = bridge.Minter.PackBurn(bindings.IMinterBurn{Amount: value, ChainId: big.NewInt(1), Recipient: to})
 	}
-	w.Must(w.Source(direction).Mine(evmtest.Tx{From: from, To: w.InService(direction.Source()), Data: data}))
+	node, end := &evmtest.Node{Chain: w.Source(direction).Chain}, w.InService(direction.Source())
+	fee, err := bridge.View(w.t.Context(), node, end, node.Tip().Hash, bridge.Endpoint.PackFeeFor(value), bridge.Endpoint.UnpackFeeFor)
+	w.Must(err)
+	tx := evmtest.Tx{From: from, To: end, Data: data, Value: fee.Uint64()}
+	if tx.Value > 0 {
+		w.Must(node.Mine(evmtest.Tx{Effect: func(s *state.StateDB) { s.AddBalance(from, uint256.NewInt(tx.Value), 0) }}))
+	}
+	w.Must(w.Source(direction).Mine(tx))
 }
 
 // InService is the Vault or the Minter that takes calls now. It does not ask the node, so no fault of the node affects it.
