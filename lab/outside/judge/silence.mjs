@@ -77,21 +77,21 @@ export function explainer(h) {
     ({ by, through, nodes, tx }) => `${by} ${through} ${nodes} ${tx}`,
   )
   const knewItFinal = ({ by, through, nodes, tx, asked }) => finals(`${by} ${through} ${nodes} ${tx}`).some(({ at }) => at < asked)
-  const lackedMinBlock = (question) =>
-    heightsIn(question.minBlock).some(([ledger, height]) => {
-      const had = (each) => shown.height(question, each, question.at - INDEXED_MS)
-      // A replica stays at the last pair of blocks that fit, for as long as that is fresh. So one ledger's block can hold the other back.
-      const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(block.ledger)][had(other(block.ledger))], lane))
-      const waitsFor = (block) =>
-        block.ledger === ledger
-          ? block.number <= height
-          : h.atHeight(`${ledger} ${height}`).some((wanted) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, wanted, h.blocks.get(block.parent), lane)))
-      const isHeldBack = (block) => {
-        const age = question.asked - block.stamp
-        return age >= -MIN_BLOCK_MS && age < maxHeadAge(question, 'brindle') && isAhead(block) && !isAhead(h.blocks.get(block.parent)) && waitsFor(block)
-      }
-      return had(ledger) < height || (isReplica(question) && h.all.some(isHeldBack))
-    })
+  const mayLack = (question, ledger, height) => {
+    const had = (each) => shown.height(question, each, question.at - INDEXED_MS)
+    // A replica stays at the last pair of blocks that fit, for as long as that is fresh. So one ledger's block can hold the other back.
+    const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(block.ledger)][had(other(block.ledger))], lane))
+    const waitsFor = (block) =>
+      block.ledger === ledger
+        ? block.number <= height
+        : h.atHeight(`${ledger} ${height}`).some((wanted) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, wanted, h.blocks.get(block.parent), lane)))
+    const isHeldBack = (block) => {
+      const age = question.asked - block.stamp
+      return age >= -MIN_BLOCK_MS && age < maxHeadAge(question, 'brindle') && isAhead(block) && !isAhead(h.blocks.get(block.parent)) && waitsFor(block)
+    }
+    return had(ledger) < height || (isReplica(question) && h.all.some(isHeldBack))
+  }
+  const lackedMinBlock = (question) => heightsIn(question.minBlock).some(([ledger, height]) => mayLack(question, ledger, height))
   const cannotTellOfTransfers = ({ silent, about }) => silent && ['status', 'list', 'delivery', 'statement'].includes(about)
   // A source's nodes that lag behind a delivery look like a theft. The audit waits for them, and other readers cannot tell (docs/audit.md, docs/stages.md).
   const awaitsItsSource = (question) =>
@@ -124,7 +124,10 @@ export function explainer(h) {
       .filter((entry) => !isInvented(entry))
       .some(
         ({ block }) =>
-          block.survived && block.seen < question.asked - INDEXED_MS && block.number <= shown.height(question, block.ledger, question.asked - INDEXED_MS),
+          block.survived &&
+          block.seen < question.asked - INDEXED_MS &&
+          block.number <= shown.height(question, block.ledger, question.asked - INDEXED_MS) &&
+          !mayLack(question, block.ledger, block.number),
       )
   const askedTooMuch = (question) => /node_rate is spent/.test(question.error) && !question.id && !mustHaveIndexed(question) && wasSpent(question)
   return (question) => {
