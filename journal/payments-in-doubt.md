@@ -26,6 +26,11 @@ name a dropped transaction, or change its end. The cause was the same each time.
 | Settle by itself a payment that the ledgers show again with the same end | It is true, but it is a second path for a case that comes once in years. The list shows it, and a column of `succeeded` settles them all |
 | Keep the doubts in the queue, as deferred payments | Every path that cancels, expires or retries a queued payment would have needed an exception |
 
+## What went wrong
+
+The first version passed its own tests. The gateway's simulation was then run with a stricter judge: after too deep a reorg no end may change, and every payment must end truly or be in doubt.
+Among 32 such runs it found [doubt-1](bugs/doubt-1.md), [doubt-2](bugs/doubt-2.md), [doubt-3](bugs/doubt-3.md) and [doubt-4](bugs/doubt-4.md). All but doubt-3 were older than this design.
+
 ## What it costs
 
 A person must settle what the gateway used to void by itself, even where one payment alone is like a delivery. After a repair, the treasury's transfers wait until the repair is final, since a batch from before that could not be told from a dropped one.
@@ -33,5 +38,5 @@ Without a reorg the check costs one small commit every two seconds, and reads th
 
 ## What it does not cover
 
-An end that is older than the retention has been pruned, so the list can only give the time before which it cannot tell. A failure is not compared with the ledgers again.
+An end that is older than the retention has been pruned, so the list can only give the time before which it cannot tell. A failure is not compared with the ledgers again ([doubt-4](bugs/doubt-4.md)).
 An upgrade compares the ends of the last 100,000 commits, and takes earlier ones to stand.

@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestAPaymentThatAnEarlie
 **Test.** The case with the logs fails without the fix. The original case now passes.
 
 **Cost.** One more pass over the open batches. With such a batch, a recovery reads the chain back to it twice.
+
+**Since then.** The recovery no longer settles such a batch. The running gateway puts its payments [in doubt](../payments-in-doubt.md), as in [doubt-1](doubt-1.md).

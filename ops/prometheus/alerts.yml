@@ -253,6 +253,12 @@ groups:
         annotations:
           summary: "The gateway cannot send the treasury's batches on {{ $labels.ledger }}."
           runbook: docs/runbooks/alerts.md#gatewaycannotsend
+      - alert: GatewayPaymentsInDoubt
+        expr: max(trestle_gateway_payments_in_doubt) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} of the gateway's payments are in doubt, and wait for an operator."
+          runbook: docs/runbooks/alerts.md#gatewaypaymentsindoubt
       - alert: GatewayPaymentsWaiting
         expr: >-
           max by (route) (trestle_gateway_deferred + trestle_gateway_sending) > 0

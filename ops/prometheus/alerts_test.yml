@@ -237,6 +237,7 @@ tests:
       - { series: 'trestle_gateway_deferred', values: "0x40" }
       - { series: 'trestle_gateway_sending', values: "5x40" }
       - { series: 'trestle_gateway_treasury_stalled', values: "1x40" }
+      - { series: 'trestle_gateway_payments_in_doubt', values: "2x40" }
       - { series: 'trestle_gateway_balance_dollars{account="treasury",ledger="brindle"}', values: "200x40" }
       - { series: 'trestle_gateway_float_dollars', values: "1000x40" }
       - { series: 'trestle_gateway_coin_wei', values: "1e20-1e18x40" }
@@ -249,6 +250,7 @@ tests:
           - { labels: '{alertname="GatewayHasNoLeader"}', value: 1 }
           - { labels: '{alertname="GatewayQueueStuck"}', value: 1 }
           - { labels: '{alertname="GatewayCannotSend"}', value: 1 }
+          - { labels: '{alertname="GatewayPaymentsInDoubt"}', value: 1 }
           - { labels: '{alertname="GatewayPaymentsWaiting"}', value: 1 }
           - { labels: '{alertname="GatewayFloatLow"}', value: 1 }
           - { labels: '{alertname="GatewayLowOnCoin"}', value: 1 }

@@ -27,6 +27,10 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	size := len(batch.Members)
 	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return !m.IsFollowed() })
 	tracked, least := trackedOf(batch, members, debts)
+	isStranded, err := l.cannotRunAgain(ctx, batch, members, &least)
+	if err != nil {
+		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
+	}
 	explainer, _ := l.carriers[batch.Route].(Explainer)
 	changes, deployment := map[int64]payments.Progress{}, l.options.Client.Config().Deployment
 	watch, err := l.tracker.Track(ctx, batch.Route.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
@@ -36,6 +40,9 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		}
 		if now.Status == payments.Sending && (m.Progress.Status != payments.Sending || m.Progress.Reason == forReorg) {
 			now.Reason = cmp.Or(now.Reason, forReorg)
+		}
+		if now.Status == payments.Sending && isStranded {
+			now = store.Stranded.On(now)
 		}
 		if differs(m.Progress, now) {
 			if now.Reason.Code != "" && now.Reason.Message == "" {
@@ -64,6 +71,26 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
 		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
 	}, nil
+}
+
+// cannotRunAgain reports whether nothing will ever send those members of the treasury's batch that are in no block, as of some least blocks,
+// which it raises. Only a reorg that is deeper than a lane waits leaves any.
+func (l *leader) cannotRunAgain(ctx context.Context, batch store.Batch, members []store.Member, least *transfer.MinBlock) (bool, error) {
+	side := batch.Route.Source()
+	if !batch.IsCarried || batch.Route >= store.SponsoredDeposits || !slices.ContainsFunc(members, isExpected) {
+		return false, nil
+	} else if batch.Link == (client.Link{}) { // Its payments were found in the block after After.
+		least[side] = max(least[side], batch.After+1)
+		return true, nil
+	}
+	ends, err := l.options.Client.ChainEnds(ctx, side, members[0].Sender)
+	if err != nil {
+		return false, err
+	}
+	final := ends.Final[protocol.Lanes-1]
+	least[side] = max(least[side], final.Block)
+	next, err := l.options.Store.BatchAfter(ctx, side, final.Hash)
+	return next > batch.Number, err
 }
 
 // trackedOf returns what to ask a Tracker about some members of a batch, and the blocks that it must have reached.

@@ -37,7 +37,7 @@ type ledger struct {
 }
 
 func (l *ledger) recover(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{l.cut, l.reopenStranded, l.listUnsettled, l.readBack, l.requeueUnsettled} {
+	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.requeueUnsettled} {
 		if err := step(ctx); err != nil {
 			return err
 		}

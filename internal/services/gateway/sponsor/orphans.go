@@ -12,7 +12,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// doubtFor is how long an expired order is deferred while the ledgers cannot tell whether it was delivered.
+// doubtFor is how long an order that cannot be paid is deferred while the ledgers cannot tell whether it was delivered.
 const doubtFor = 5 * time.Second
 
 var errLikeAnOrphan = errors.New("a repair has let stand a transfer like this one, which may have been this order")
@@ -44,26 +44,26 @@ func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer
 	return slices.DeleteFunc(batches, func(batch []*client.Offer) bool { return len(batch) == 0 })
 }
 
-// endExpired adds the ends or the doubts of some orders that ran out of time with their references unused, whose verdicts are in the same order.
+// endUnpaid adds the ends or the doubts of some orders that the ledger will never pay, whose verdicts are in the same order.
 //
-// SECURITY: anyone may have submitted one. If it was delivered and a reorg then dropped it, its reference is unused again.
-func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired []store.Payment, verdicts []store.Verdict) error {
-	if len(expired) == 0 {
+// SECURITY: anyone may have submitted one. If it was delivered and a reorg then dropped it, the ledger no longer shows that.
+func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []store.Payment, verdicts []store.Verdict) error {
+	if len(unpaid) == 0 {
 		return nil
 	}
-	since, err := c.store.FirstAccepted(ctx, expired)
+	since, err := c.store.FirstAccepted(ctx, unpaid)
 	if err != nil {
 		return err
 	}
 	orphans, err := c.client.OrphansSince(ctx, c.route.Source(), since)
 	if err != nil && !errors.Is(err, client.ErrUnrepaired) {
-		c.warnings.Do(func() { c.log.Warn("cannot tell whether expired orders were delivered; will retry", "error", err) })
+		c.warnings.Do(func() { c.log.Warn("cannot tell whether some orders were delivered; will retry", "error", err) })
 	}
 	var doubted []store.Member
 	paid := store.PaidAmong(orphans)
 	for i, v := range verdicts {
-		m := memberOf(&expired[i])
-		if doubt, isLike := paid.Doubt(c.route, &m); isLike && expired[i].Deferral != store.SettledUnpaid {
+		m := memberOf(&unpaid[i])
+		if doubt, isLike := paid.Doubt(c.route, &m); isLike && unpaid[i].Deferral != store.SettledUnpaid {
 			m.Progress = doubt
 			doubted = append(doubted, m)
 			continue

@@ -48,19 +48,19 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 		}
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
 	}
-	var paid, expired []store.Payment
+	var paid, unpaid []store.Payment
 	var ends []store.Verdict
 	var paidOffers []*client.Offer
 	for i, o := range offers {
-		if errors.Is(o.Err, client.ErrTimeUp) && o.Wait == 0 {
-			expired, ends = append(expired, queued[i]), append(ends, verdictOn(&queued[i], o))
+		if o.Err != nil && o.Wait == 0 {
+			unpaid, ends = append(unpaid, queued[i]), append(ends, verdictOn(&queued[i], o))
 		} else if o.Err != nil {
 			plan.Verdicts = append(plan.Verdicts, verdictOn(&queued[i], o))
 		} else if o.IsPaid() {
 			paid, paidOffers = append(paid, queued[i]), append(paidOffers, o)
 		}
 	}
-	err = errors.Join(c.endExpired(ctx, &plan, expired, ends), c.adopt(ctx, &plan, paid, paidOffers))
+	err = errors.Join(c.endUnpaid(ctx, &plan, unpaid, ends), c.adopt(ctx, &plan, paid, paidOffers))
 	return plan, err
 }
 

@@ -36,6 +36,7 @@ type Doubt string
 // The doubts that name no transaction.
 const (
 	Erased             Doubt = "A reorg that was deeper than a lane waits has dropped or moved a transaction with which it ended."
+	Stranded           Doubt = "A reorg that was deeper than a lane waits has dropped it, and its batch cannot run again."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
 	voidedBeforeLoss   Doubt = "A repair has voided it, and the database has since lost data, which may have had an earlier end."
@@ -55,10 +56,13 @@ func (m Member) IsFollowed() bool {
 	return !m.hasLeft() && !m.Progress.Status.Ended() && !m.IsDoubted()
 }
 
-// enrolDoubts lists the payments that some changes put in doubt.
+// enrolDoubts lists the payments that some changes put in doubt, whose slots are loaded.
 func (t *session) enrolDoubts(changes []change) {
 	for i := range changes {
 		if changes[i].Reason.Code == InDoubt {
+			at := t.slot(changes[i].seq)
+			at.isRefill = false // The float must not wait for it.
+			t.setSlot(changes[i].seq, at)
 			t.exec("INSERT INTO gateway_doubts VALUES ($1) ON CONFLICT DO NOTHING", changes[i].seq)
 		}
 	}

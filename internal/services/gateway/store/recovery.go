@@ -56,11 +56,6 @@ func (s *Store) Recovery(ctx context.Context, side protocol.Side) (Recovery, err
 	return reading(ctx, s, func(t *session) (Recovery, error) { return t.state.Recoveries[side], nil })
 }
 
-// CutBlock returns the block of the cut of the last recovery that has ended, or 0.
-func (s *Store) CutBlock(ctx context.Context, side protocol.Side) (uint64, error) {
-	return reading(ctx, s, func(t *session) (uint64, error) { return t.state.CutBlocks[side], nil })
-}
-
 // SaveRecovery takes a recovery from one step to the next. In the same commit it stores the payments that were found, and does as
 // Term.Carried does for each batch in unpaid. It returns ErrChanged if the recovery is not at the first of those steps.
 func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to Recovery, found []Found, unpaid map[int64][]int64) error {

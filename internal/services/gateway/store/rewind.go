@@ -59,19 +59,6 @@ func (term *Term) Reopen(ctx context.Context, number int64) (b Batch, _ error) {
 	return b.withoutLeavers(), err
 }
 
-// ReopenBatches takes back Carried for some linked batches, during a recovery.
-func (s *Store) ReopenBatches(ctx context.Context, side protocol.Side, numbers []int64) (err error) {
-	for i := 0; i < len(numbers) && err == nil; i++ {
-		err = s.write(ctx, func(t *session) error {
-			if t.state.Stale == "" {
-				return ErrChanged
-			}
-			return t.reopen(side, numbers[i])
-		})
-	}
-	return err
-}
-
 func (t *session) reopen(side protocol.Side, number int64) error {
 	b, err := t.batch(number)
 	if err != nil || b.Link == (client.Link{}) || b.Route.Source() != side {

@@ -55,22 +55,15 @@ func strand(t *testing.T, nodes *client.Client, db *store.Store, stuck []store.S
 }
 
 func TestAPaymentThatAnEarlierReleasesRecoveryLeftSendingIsMade(t *testing.T) {
-	for name, end := range map[string]payments.Status{"with the logs": payments.Succeeded, "but not without them": payments.Sending} {
-		t.Run(name, func(t *testing.T) {
-			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				nodes, link := l.Connect()
-				defer nodes.Close()
-				folder, stuck := t.TempDir(), some("stuck", 1, store.Deposits, shop, dollar)
-				db := l.OpenStore(t, folder)
-				if strand(t, nodes, db, stuck); end == payments.Sending {
-					link.PruneLogs()
-				}
-				must.NoError(t, recovery.Run(t.Context(), recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, PayQueued: true, Out: t.Output()}))
-				db.Close()
-				p := l.StartPayer(t, folder, dollar)
-				payOne(p, "later", store.Deposits)
-				p.Await(end, "", stuck...)
-			})
-		})
-	}
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		folder, stuck := t.TempDir(), some("stuck", 1, store.Deposits, shop, dollar)
+		db := l.OpenStore(t, folder)
+		strand(t, nodes, db, stuck)
+		db.Close()
+		p := l.StartPayer(t, folder, dollar)
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, stuck[0].Key).ID, recovery.Unpaid))
+		p.Await(payments.Succeeded, "", stuck...)
+	})
 }

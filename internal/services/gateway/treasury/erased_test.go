@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -184,5 +185,112 @@ func TestAnOrderThatIsSettledAsUnpaidEndsAsCancelled(t *testing.T) {
 		p := l.StartSponsor(t, folder, nil)
 		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, order.Key).ID, recovery.Unpaid))
 		p.Await(payments.Cancelled, "", order)
+	})
+}
+
+func TestAPaymentThatARecoveryFoundAndAReorgThenErasedIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, folder := l.StartPayer(t, t.TempDir(), 10*dollar), t.TempDir()
+		block := payOne(p, "erased", store.Instant).Source.Block
+		p.Kill()
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
+		dropFrom(l, protocol.Brindle, block)
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
+		p, again := l.StartPayer(t, folder, 10*dollar), some("erased", 1, store.Instant, shop, dollar)
+		p.Accept(again...)
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, again[0].Key).ID, recovery.Unpaid))
+		p.Await(payments.Succeeded, "", again...)
+		p.ExpectHolds(shop, 0, dollar)
+	})
+}
+
+func TestAPaymentWhoseBatchRanAgainEmptyAfterItsBackupIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		live, backup, dropped := t.TempDir(), t.TempDir(), some("dropped", 1, store.Burns, shop, dollar)
+		p := l.StartPayer(t, live, dollar)
+		payOne(p, "first", store.Burns)
+		govern(l, func(w *audittest.World) { w.Ashgrove.Pass(1) })
+		l.Halt(protocol.Ashgrove, true)
+		p.Accept(dropped...)
+		block := p.Await(payments.Sent, string(transfer.ForDepth), dropped...).Source.Block
+		time.Sleep(10 * time.Second)
+		p.Kill()
+		must.NoError(t, os.CopyFS(backup, os.DirFS(live)))
+		dropFrom(l, protocol.Brindle, block)
+		govern(l, pauseBoth)
+		p = l.StartPayer(t, live, dollar)
+		p.Accept(some("later", 1, store.Burns, suspect, dollar)...) // The link that follows it has the batch give way.
+		time.Sleep(time.Minute)
+		p.Kill()
+		govern(l, repairAndResume)
+		must.NoError(t, recoverWith(t, l, backup, recovery.Config{PayQueued: true}))
+		p = l.StartPayer(t, backup, dollar)
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, dropped[0].Key).ID, recovery.Unpaid))
+		p.Await(payments.Succeeded, "", dropped...)
+		p.ExpectHolds(shop, 2*dollar, 0)
+	})
+}
+
+func TestTheFloatDoesNotWaitForARefillThatIsInDoubt(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		db, refill := l.OpenStore(t, t.TempDir()), some("refill", 1, store.Deposits, own, dollar)
+		refill[0].IsRefill = true
+		must.Get(db.Accept(t.Context(), refill))
+		must.NoError(t, db.DoubtQueued(t.Context(), store.IDOf(refill[0].Key), store.LikeLostOrphan))
+		if coming := must.Get(db.Backlog(t.Context())).Refills; coming != 0 {
+			t.Errorf("%s counts as on its way", coming)
+		}
+	})
+}
+
+// queueOrder stores a burn of a dollar, which is signed for an hour.
+func queueOrder(t *testing.T, l *gatewaytest.Ledgers, nodes *client.Client, folder string) store.Submission {
+	signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Hour))
+	order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+	db := l.OpenStore(t, folder)
+	defer db.Close()
+	must.Get(db.Accept(t.Context(), []store.Submission{order}))
+	return order
+}
+
+func TestADeliveredOrderDoesNotFailBecauseItsReferenceIsUsedAfterTheReorg(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		folder := t.TempDir()
+		order := queueOrder(t, l, nodes, folder)
+		dropForeign(t, l, nodes, *order.Request.Order)
+		must.Get(nodes.Cancel(t.Context(), gatewaytest.Treasury, protocol.Payouts, client.Text("rent")))
+		time.Sleep(time.Minute)
+		l.StartSponsor(t, folder, nil).SettleAsPaid(order)
+	})
+}
+
+func TestAFailedOrderThatADeepReorgLetsBePaidIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		folder := t.TempDir()
+		order := queueOrder(t, l, nodes, folder)
+		var block uint64
+		l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
+		must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Burn(suspect, dollar, "rent")))
+		l.Halt(protocol.Ashgrove, true)
+		p := l.StartSponsor(t, folder, nil)
+		p.Await(payments.Failed, "reference_used", order)
+		time.Sleep(3 * time.Second)
+		p.Kill()
+		dropFrom(l, protocol.Brindle, block)
+		l.Halt(protocol.Ashgrove, false)
+		stranger, _ := l.Connect()
+		defer stranger.Close()
+		must.Get(stranger.Submit(t.Context(), gatewaytest.Treasury, *order.Request.Order))
+		p = l.StartSponsor(t, folder, nil)
+		time.Sleep(time.Minute)
+		var found error
+		if len(p.Doubts()) == 0 {
+			found = errors.New("it is paid, failed and not listed")
+		}
+		knownbug.Expect(t, "doubt-4", "not listed", found)
 	})
 }
