@@ -13,6 +13,8 @@
 
 **A wrong first thought** was to store every refusal. Strangers could then have filled the disk through `[public_orders]`.
 
+**A trap in the payroll.** After a `reference_in_use` that names no payment, as when the database has lost the rival, a run asked again every second. Each try would now have spent a key for ever, so the row is left `pending` for the next run.
+
 **The migration** renames a column and drops an index, so it takes no time. Its new schema also stops a replica of 47ddc915, which would accept refused keys.
 
 **Checks that changed.** Six tests of the store, the intake and the recovery tried a refused key again, and now take a new one. The clients' tests expect doubt only after `unauthorized`, `forbidden` or a proxy's refusal.

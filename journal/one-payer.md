@@ -29,5 +29,5 @@ A payer now counts only for the references that it had, so next month's file nee
 | `TestAPayrollThatIsKilledAndEditedPaysEachRowOnce`, and the burns on anvil | Their files name the payer |
 | The outside story `payroll` | Its files name the payer. It now demands a refusal before the first payer has cancelled |
 | The outside story `repeats` | An instant payment with a text must be refused, and a refused key must stay so after the retention |
-| The scripts of pay-1 to pay-18 | An adapted copy adds `payer` and `direction` to each file before a run. In pay-15 the first payer cancels the row that it hands over |
+| The scripts of pay-1 to pay-18, and govern-3 | An adapted copy adds `payer` and `direction` to each file before a run. In pay-15 the first payer cancels the row that it hands over |
 | The scripts of pay-2 and gate-1 | They required the instant payment with a text to succeed. The adapted copies take a refusal, and still require that the text is paid exactly once |

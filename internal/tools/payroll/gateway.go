@@ -141,6 +141,8 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 			g.note(row, payment)
 		case result.Error == nil:
 			row.mayBeSent, row.Detail = true, "the gateway's queue is full, or it is out of reach: "+err.Error()
+		case result.Error.Code == payments.ReferenceInUse && paymentIn(result.Error.Message) == "": // Each further try would spend a key.
+			row.setAside("the gateway says: " + result.Error.Error())
 		case result.Error.Code == payments.ReferenceInUse:
 			row.request, g.wasOpen[row], row.mayBeSent = paymentIn(result.Error.Message), true, true
 			row.Detail = "an earlier request is on its way: " + result.Error.Error()

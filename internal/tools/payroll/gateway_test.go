@@ -3,6 +3,7 @@ package payroll
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -304,4 +305,20 @@ func TestAProxysNotFoundDoesNotFreeARowFromItsPayment(t *testing.T) {
 			t.Errorf("the row has let go of its payment: %v", err)
 		}
 	})
+}
+
+// lostRival is a gateway whose database has lost the payment that has a row's reference.
+type lostRival struct{}
+
+func (lostRival) RoundTrip(*http.Request) (*http.Response, error) {
+	const body = `{"results":[{"error":{"status":409,"code":"reference_in_use","message":"the database has lost that payment"}}]}`
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func TestARowWhoseRivalCannotBeFollowedSpendsOneKey(t *testing.T) {
+	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: lostRival{}}}))
+	row := &Row{Outcome: Outcome{Result: Pending}}
+	if err := newGateway(caller, payments.Account{}).offer(t.Context(), protocol.Deposits, []*Row{row}); err != nil || row.Result != Pending || !row.hasEnded() {
+		t.Errorf("the row is %+v: %v", row.Outcome, err)
+	}
 }
