@@ -25,8 +25,13 @@ import (
 // Wallets is how many the tour needs: the visitor's, a friend's, and one that Brindle comes to refuse.
 const Wallets = 3
 
-// appPort is where the web app is, if that port is free.
-const appPort = 8420
+// appPorts returns where the web app may be served, by preference. A network that was given a range keeps to it, and leaves its first port free.
+func appPorts(plan *network.Plan) []int {
+	if plan.BasePort != 0 {
+		return []int{plan.BasePort}
+	}
+	return []int{8420, 0}
+}
 
 // exitUnpaid is how trestle --wait says that a transfer ended without paying its recipient.
 const exitUnpaid = 3
@@ -40,7 +45,7 @@ type Tour struct {
 
 // Run follows one transfer each to a mint, a release and a refund, and then says what to try next.
 func (t Tour) Run(ctx context.Context) error {
-	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPort)
+	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPorts(t.Plan)...)
 	if err != nil {
 		return fmt.Errorf("serve the test wallet: %w", err)
 	}

@@ -11,15 +11,17 @@ import (
 )
 
 // Serve serves the web app of a network's first API on loopback, with the named key as its wallet, until ctx ends.
-// It takes any port if the one given is zero or in use, and returns its URL.
-func Serve(ctx context.Context, plan *network.Plan, keyName string, port int) (string, error) {
+// It takes the first of the ports that is free, or any for zero, and returns its URL.
+func Serve(ctx context.Context, plan *network.Plan, keyName string, ports ...int) (string, error) {
 	handler, err := newHandler(ctx, plan, keyName)
 	if err != nil {
 		return "", err
 	}
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-	if err != nil {
-		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	var listener net.Listener
+	for _, port := range ports {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+			break
+		}
 	}
 	if err != nil {
 		return "", err
