@@ -1,6 +1,14 @@
 // Ashgrove is reorganised deeper than lane 0 waits, and loses deposits that have been minted. The admin follows the runbook.
+import { pick, repeat } from '../play/ask.mjs'
 import { bothPaused, expectIncident, recover } from '../play/runbook.mjs'
+import { askEveryone } from '../play/watchers.mjs'
 import { LEDGERS } from '../play/wire.mjs'
+
+/** Few of all payments are held, so the watchers' random questions may never bring one to the SDK. This takes one that some reader has called held. */
+async function askAboutAHeld({ network, record }) {
+  const held = record.statuses.filter(({ tx, transfers }) => tx && transfers?.length === 1 && transfers[0].stage === 'held')
+  if (held.length) await askEveryone(network, record, pick(held).tx)
+}
 
 export default {
   // A signed order that is dropped and submitted again would be two transfers of one amount.
@@ -17,7 +25,12 @@ export default {
     ])
     record.incident.began = (await faults.reorg('ashgrove', { depth: 12, drop_share: 0.2 })).at
     await bothPaused(stage)
-    await Promise.all([recover(stage), faults.strike('kill', 'signer-1 coordinator-1', 10)])
+    const incident = new AbortController()
+    await Promise.all([
+      recover(stage).finally(() => incident.abort()),
+      faults.strike('kill', 'signer-1 coordinator-1', 10),
+      repeat(incident.signal, 2000, () => askAboutAHeld(stage)),
+    ])
     users.whalesUntil = 0
     await faults.background([
       ['wipe', 'monitor', 3],
