@@ -205,7 +205,7 @@ func TestABatchOfTextsKeepsItsOrderAndTakesItsShortestLifetime(t *testing.T) {
 }
 
 // A new connection also asks each node for its chain's ID.
-const mostRequests = 15 - len(protocol.Sides)
+const mostRequests = 17 - len(protocol.Sides)
 
 func TestAPaymentTakesFewRequestsUnderAFinalityTag(t *testing.T) {
 	goLive(t, audittest.NewTagged(t, alice.Address()), func(w *live) {
@@ -217,7 +217,7 @@ func TestAPaymentTakesFewRequestsUnderAFinalityTag(t *testing.T) {
 			}
 			small, large := batch(80), batch(MaxBatch)
 			w.t.Logf("%s: %d requests alone, %d for 80 and %d for 500", direction, single, small, large)
-			if max(single, small) > mostRequests || large > mostRequests+3 {
+			if max(single, small) > mostRequests || large > mostRequests+5 {
 				w.t.Error("that is too many")
 			}
 		}

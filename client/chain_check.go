@@ -63,7 +63,7 @@ func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
 }
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
-// every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
+// every 180 recipients, another to each ledger for every 256, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
 // ErrRefused if the bridge is paused or not open, or the issuer of the ledger's token has stopped the bridge or the sender.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
 	ch.seatFor(options).begin()
@@ -218,10 +218,8 @@ func (j *judgement) checkAlone(order Order) (Obstacle, error) {
 	switch {
 	case j.hasEnded():
 		return WindingDown, errors.New("the bridge is winding down, and takes only burns")
-	case j.isDeadEnd(order.To):
+	case order.To == common.Address{}:
 		return RecipientRefused, refuseDeadEnd(order.To)
-	case j.isInstant && j.isBlocked[order.To]:
-		return RecipientRefused, fmt.Errorf("%s refuses to credit %s", j.source.name, order.To)
 	}
 	if err := j.checkRecipient(order.To); err != nil {
 		return RecipientRefused, err

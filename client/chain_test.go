@@ -369,7 +369,7 @@ func TestCheckJudgesEachOrderByItself(t *testing.T) {
 		before := c.node.requests + c.nodes[protocol.Ashgrove].requests
 		c.Ashgrove.Down = true
 		must.Get(chain.Check(c.ctx, numbered(protocol.Payouts, "many", 0, 1_000), CheckOptions{Instant: true}))
-		if requests := c.node.requests + c.nodes[protocol.Ashgrove].requests - before; requests > 10 {
+		if requests := c.node.requests + c.nodes[protocol.Ashgrove].requests - before; requests > 11 {
 			c.t.Errorf("1,000 orders took %d requests", requests)
 		}
 	})

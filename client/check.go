@@ -25,6 +25,8 @@ type conditions struct {
 	lastOfAshgrove *bridge.Status
 	// isBlocked has the recipients whom the destination would refuse to pay.
 	isBlocked map[common.Address]bool
+	// deadEnds has the recipients that either ledger shows nobody can spend from, such as the contracts of other bridges.
+	deadEnds map[common.Address]bool
 	// isGateway means that the one sender has sent linked batches on Brindle, as instant payments are. It is read only for deposits with texts.
 	isGateway bool
 	queue     transfer.Queue
@@ -77,6 +79,9 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 		return err
 	}, func(ctx context.Context) (err error) {
 		hourly, err = destination.readWelcome(ctx, found, senders, orders)
+		return err
+	}, func(ctx context.Context) (err error) {
+		found.deadEnds, err = both.readDeadEnds(ctx, orders)
 		return err
 	}, func(ctx context.Context) (err error) {
 		if len(senders) == 1 {
@@ -220,23 +225,6 @@ func (c *conditions) refusal(from common.Address, orders []Order) error {
 func (c *conditions) checkSender(from common.Address) error {
 	if c.funds[from].isBlacklisted {
 		return refuse("the token's issuer has blacklisted %s, so its tokens cannot move", from)
-	}
-	return nil
-}
-
-func (c *conditions) isDeadEnd(to common.Address) bool {
-	return bridge.IsDeadEnd(c.deployment, to, &c.outbox, &c.inbox, c.lastOfAshgrove)
-}
-
-func (c *conditions) checkRecipient(to common.Address) error {
-	switch {
-	case to == common.Address{}: // A quote may leave it out.
-	case c.isDeadEnd(to):
-		return refuseDeadEnd(to)
-	case c.isBlocked[to] && c.route.Direction == protocol.Deposits:
-		return refuse("%s refuses to credit %s, so the deposit would only be refunded", c.destination.name, to)
-	case c.isBlocked[to]:
-		return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", to)
 	}
 	return nil
 }

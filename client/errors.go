@@ -46,9 +46,18 @@ var (
 // UnknownError is the answer that there is no such transfer up to some blocks. It says nothing of later ones.
 type UnknownError struct {
 	AsOf transfer.AsOf
+	// Ran is set if the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction.
+	Ran *Ran
 
 	blocks, detail string
 	isFinal        bool
+}
+
+// Ran places a transaction that succeeded.
+type Ran struct {
+	Ledger string `json:"ledger"` // ashgrove or brindle
+	Block  uint64 `json:"block"`
+	Final  bool   `json:"final"` // No reorg is expected to replace that block.
 }
 
 func (e *UnknownError) Error() string {

@@ -83,10 +83,6 @@ func (o Order) validate(d protocol.Deployment) error {
 	return checkDirection(o.Direction)
 }
 
-func refuseDeadEnd(to common.Address) error {
-	return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", to)
-}
-
 func totalOf(orders []Order) (total protocol.Amount) {
 	for _, order := range orders {
 		total += order.Amount

@@ -128,7 +128,7 @@ func TestOldBatchesAreReadOnceAndTheirCacheIsSafeToLose(t *testing.T) {
 		w.t.Logf("the payment that read the rest took %d requests", pay("first"))
 		warm := pay("second")
 		if restart(); max(warm, pay("third")) > mostRequests {
-			w.t.Error("a later payment took over 15 requests")
+			w.t.Error("a later payment took over 17 requests")
 		}
 
 		w.Ashgrove.Hide = nil

@@ -54,7 +54,11 @@ func (w *wallet) printUnknown(err error) error {
 	if !ok || !w.json {
 		return err
 	}
-	return errors.Join(err, w.result(map[string]any{"detail": unknown.Error(), "as_of": unknown.AsOf}, ""))
+	return errors.Join(err, w.result(struct {
+		Detail string        `json:"detail"`
+		AsOf   transfer.AsOf `json:"as_of"`
+		Ran    *client.Ran   `json:"ran,omitempty"`
+	}{unknown.Error(), unknown.AsOf, unknown.Ran}, ""))
 }
 
 // lookUp finds the transfers that an argument names, and their transaction.

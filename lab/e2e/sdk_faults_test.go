@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
@@ -140,6 +141,11 @@ func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})
 }
 
+func TestOneOfThreeNodesChangesNoAnswerOfTheSDKs(t *testing.T) {
+	w := start(t, network.Options{Shape: withPatientAPI()})
+	w.playScenes("sdk/test/quorum.ts", []string{"one faulty node", "node that never answers", "liar beside a late node", "no majority"})
+}
+
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{
@@ -261,8 +267,12 @@ func TestTheWebAppSignsOnlyWhatIsMeant(t *testing.T) {
 }
 
 func TestEveryInterfaceRefusesTheBridgesOwnContracts(t *testing.T) {
-	w := playInBrowser(t, formScenes, "contract of the bridge")
-	w.playScenes(readingScenes, []string{"dead ends"})
+	w, env := serveTheApp(t)
+	// A Sponsor that no deployment lists stands for another bridge's contracts.
+	sponsor := common.FromHex(bindings.SponsorMetaData.Bin)
+	others := fmt.Sprintf("OTHER_DEAD_ENDS=%s,%s,%s", w.deployCode(protocol.Ashgrove, 2, sponsor), w.deployCode(protocol.Brindle, 3, sponsor), common.HexToAddress("0xdEaD"))
+	w.playScenes(formScenes, []string{"contract of the bridge"}, append(env, others)...)
+	w.playScenes(readingScenes, []string{"dead ends"}, others)
 }
 
 func TestTheWebAppSettlesItsOpenPayments(t *testing.T) {
@@ -273,8 +283,13 @@ func TestTheWebAppSaysWhatItsBlocksShow(t *testing.T) {
 	playInBrowser(t, pageScenes, "exact reference", "none so far", "own payment", "held")
 }
 
-// playInBrowser serves the app twice: with the first wallet's key, and with the third's.
-func playInBrowser(t *testing.T, file string, scenes ...string) *world {
+func playInBrowser(t *testing.T, file string, scenes ...string) {
+	w, env := serveTheApp(t)
+	w.playScenes(file, scenes, env...)
+}
+
+// serveTheApp serves it twice: with the first wallet's key, and with the third's.
+func serveTheApp(t *testing.T) (_ *world, env []string) {
 	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 20, 20}
@@ -285,16 +300,20 @@ func playInBrowser(t *testing.T, file string, scenes ...string) *world {
 	w.must(err)
 	refused := common.Address{0xba, 0xd0}
 	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(refused, true))
-	w.playScenes(file, scenes, "REFUSED="+refused.Hex(), "APP="+app,
-		"OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
-	return w
+	return w, []string{
+		"REFUSED=" + refused.Hex(), "APP=" + app, "OTHER_ACCOUNT=" + other, "CHROMIUM=" + chromium, "CONTRACT_WALLET=" + w.deployContractWallet().Hex(),
+	}
 }
 
 // deployContractWallet creates the first wallet's smart account, on Brindle alone.
 func (w *world) deployContractWallet() common.Address {
-	node, key := w.node(protocol.Brindle), w.privateKey(network.WalletKey(3))
-	creation := program.New().ReturnViaCodeCopy(accountCode(w.alice.Address())).Bytes()
-	address, tx, err := bind.DeployContract(bind.NewKeyedTransactor(key, new(big.Int).SetUint64(deployed.Brindle.ChainID)), creation, node, nil)
+	return w.deployCode(protocol.Brindle, 3, program.New().ReturnViaCodeCopy(accountCode(w.alice.Address())).Bytes())
+}
+
+// deployCode deploys a contract from one of the wallets.
+func (w *world) deployCode(side protocol.Side, from int, creation []byte) common.Address {
+	node, key := w.node(side), w.privateKey(network.WalletKey(from))
+	address, tx, err := bind.DeployContract(bind.NewKeyedTransactor(key, new(big.Int).SetUint64(deployed.End(side).ChainID)), creation, node, nil)
 	w.must(err)
 	_, err = bind.WaitDeployed(w.ctx, node, tx.Hash())
 	w.must(err)

@@ -56,6 +56,6 @@ func TestTheWebAppStaysTrueThroughMishaps(t *testing.T) {
 	w.playScenes("web/test/mishaps.ts", []string{
 		"reload after a swap or a link", "one payment in two tabs", "confirmed after the wait was stopped", "no coin for gas",
 		"payment that ends on another page", "searches as people make them", "invisible characters", "tap on a row",
-		"pause during the prompt", "refusal that a resume lifts",
-	}, "CHROMIUM="+chromium, "ADMIN="+admin.URL)
+		"instant payment", "retry of an old payment", "pause during the prompt", "refusal that a resume lifts",
+	}, "CHROMIUM="+chromium, "ADMIN="+admin.URL, "API_KEY="+w.net.APIKey)
 }

@@ -23,11 +23,14 @@ export class ApiError extends TrestleError {
   readonly asOf?: AsOf
   /** If a 404 or a 410 has this time, the replica no longer has the transfers that ended before then. */
   readonly prunedBefore?: string
+  /** If a 404 has this, the transaction succeeded in that block and is no transfer, as with a gateway's instant payment. */
+  readonly ran?: Schemas['Ran']
 
-  constructor(status: number, message: string, options?: ErrorOptions & { asOf?: AsOf; prunedBefore?: string }) {
+  constructor(status: number, message: string, options?: ErrorOptions & Pick<ApiError, 'asOf' | 'prunedBefore' | 'ran'>) {
     super(message, { ...options, code: codeOf(status) })
     this.asOf = options?.asOf
     this.prunedBefore = options?.prunedBefore
+    this.ran = options?.ran
     this.status = status
   }
 
@@ -97,17 +100,6 @@ export function checkReplicas({ hasReplicas }: Api): void {
   if (!hasReplicas) throw new RefusedError('That needs the API, and the client has no `api`.', { code: 'invalid_config' })
 }
 
-const listed = new WeakMap<Api, Schemas['End'][]>()
-
-/** Returns both ledgers' contracts as the API lists them. Use them only to refuse recipients, since a replica may lie. */
-export async function listContracts(api: Api, signal?: AbortSignal): Promise<Schemas['End'][]> {
-  const known = listed.get(api)
-  if (known) return known
-  const { ashgrove, brindle } = await answer(api.GET('/v1/deployment', { signal }))
-  listed.set(api, [ashgrove, brindle])
-  return [ashgrove, brindle]
-}
-
 async function fetchWhole(url: string, signal: AbortSignal): Promise<{ response: Response; body: string }> {
   const streamed = await fetch(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(replicaTimeout)]) })
   const body = await streamed.text()
@@ -129,8 +121,13 @@ function fieldsOf(body: string): { as_of?: Schemas['AsOf']; behind?: boolean; de
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
   const { data, error, response } = await request.catch((cause) => Promise.reject(withCode(cause)))
   if (data !== undefined) return data
-  const { detail = `The API answered with status ${response.status}.`, as_of: asOf, pruned_before: prunedBefore } = Object(error)
-  throw new ApiError(response.status, detail, { asOf, prunedBefore })
+  const {
+    detail = `The API answered with status ${response.status}.`,
+    as_of: asOf,
+    pruned_before: prunedBefore,
+    ran,
+  } = Object(error)
+  throw new ApiError(response.status, detail, { asOf, prunedBefore, ran })
 }
 
 /**

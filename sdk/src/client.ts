@@ -7,20 +7,26 @@ import type { Rewound, SeriesInBlock } from './model/payment.ts'
 import type { Allowance } from './plumbing/allowance.ts'
 import { withDeadlines } from './plumbing/deadline.ts'
 import { Overlap } from './plumbing/overlap.ts'
+import { quorum } from './plumbing/quorum.ts'
 import type { Semaphore } from './plumbing/semaphore.ts'
 import { shared } from './plumbing/shared.ts'
-import { leavingSilentSockets } from './plumbing/socket.ts'
+import { replacingDeadSockets } from './plumbing/socket.ts'
 import { repeatingTornReads } from './plumbing/torn.ts'
-import { InstantApi } from './reading/instant-api.ts'
+import { SharedApi } from './reading/shared-api.ts'
 
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
   deployment: Deployment
   /** The API's replicas, for quotes and for following transfers. Balances need none, nor does sending with both transports. */
   api?: string | readonly string[]
-  /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
-  ashgrove?: Transport
-  brindle?: Transport
+  /**
+   * Three nodes, of which one may lie, lag or be down. Or one that you trust, or a browser wallet. Sending needs the source's, and
+   * asks the API about the destination unless it has that too.
+   */
+  ashgrove?: Transport | readonly Transport[]
+  brindle?: Transport | readonly Transport[]
+  /** Your word that each lone transport leads to one node, and not to a load balancer. Only then is it believed about old blocks. */
+  oneNode?: boolean
   /** The highest gas price that a local account pays. The default is 500. */
   maxFeeGwei?: number
   /** The milliseconds between polls of a node or the API. The default is 500. */
@@ -44,6 +50,8 @@ export type Ledger = End & {
   side: Side
   name: string
   node: Client<Transport, Chain, undefined>
+  /** It may lead to several nodes that nobody compares, so only what the state at a block's hash shows is believed. */
+  mayBeBalanced: boolean
   maxFee: bigint
   payers: Map<Address, Payer>
   /** Without this, each of a block's hundreds of calls would decode the logs of them all. */
@@ -59,7 +67,7 @@ export type Ledger = End & {
 export type Trestle = {
   deployment: Deployment
   api: Api
-  instantApi: InstantApi
+  sharedApi: SharedApi
   ledgers: Record<Direction, Ledger | undefined>
   seen: Seen
   pollingInterval: number
@@ -71,6 +79,7 @@ export function createTrestle({
   api = [],
   ashgrove,
   brindle,
+  oneNode = false,
   maxFeeGwei = 500,
   pollingInterval = 500,
   maxHeadAge = 60,
@@ -83,25 +92,28 @@ export function createTrestle({
     deployment,
     seen,
     api: replicas,
-    instantApi: new InstantApi(replicas),
+    sharedApi: new SharedApi(replicas),
     ledgers: {
-      deposits: ashgrove && openLedger('ashgrove', deployment.ashgrove, ashgrove, maxFee),
-      payouts: brindle && openLedger('brindle', deployment.brindle, brindle, maxFee),
+      deposits: ashgrove && openLedger('ashgrove', deployment.ashgrove, [ashgrove].flat(), maxFee, oneNode),
+      payouts: brindle && openLedger('brindle', deployment.brindle, [brindle].flat(), maxFee, oneNode),
     },
     pollingInterval,
     maxHeadAge,
   }
 }
 
-function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Ledger {
+function openLedger(side: Side, end: End, given: Transport[], maxFee: bigint, oneNode: boolean): Ledger {
   const name = end.name ?? { ashgrove: 'Ashgrove', brindle: 'Brindle' }[side]
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
-  const transport = shared(repeatingTornReads(withDeadlines(leavingSilentSockets(given)), end.chain_id))
+  const [first, ...others] = given.map((each) => repeatingTornReads(withDeadlines(replacingDeadSockets(each)), end.chain_id))
+  if (!first) throw new RefusedError(`The list of transports for ${side} is empty.`, { code: 'invalid_config' })
+  const transport = shared(others.length > 0 ? quorum([first, ...others]) : first)
   return {
     ...end,
     side,
     name,
+    mayBeBalanced: others.length === 0 && !oneNode,
     maxFee,
     payers: new Map(),
     searches: new Overlap(),

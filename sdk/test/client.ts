@@ -21,10 +21,10 @@ export type Call = { method: string; params?: unknown[] }
 export type Between = (call: Call, forward: (call: Call) => Promise<unknown>) => Promise<unknown>
 
 /** A client whose node of one ledger is the true one, behind a go-between. */
-export function through(between: Between, side: 'ashgrove' | 'brindle' = 'ashgrove'): Trestle {
+export function through(between: Between, side: 'ashgrove' | 'brindle' = 'ashgrove', more: Partial<Config> = {}): Trestle {
   const real = config[side]({})
   const request = (call: Call) => between(call, (call) => real.request(call))
-  return createTrestle({ ...config, [side]: custom({ request }, { retryCount: 0 }) })
+  return createTrestle({ ...config, ...more, [side]: custom({ request }, { retryCount: 0 }) })
 }
 
 /** Waits until a transaction has succeeded on Ashgrove. */

@@ -58,7 +58,8 @@ test("only the gateway's own answer denies a payment", async (t) => {
     [page(404), page(404), 'no_answer'],
     [down, page(403), 'no_answer'],
     [page(403), page(403), 'proxy_refused'],
-    [page(404), refusal(403, 'limit_exceeded'), 'no_answer'],
+    [page(404), refusal(403, 'forbidden'), 'no_answer'],
+    [page(404), refusal(403, 'limit_exceeded'), 'limit_exceeded'],
     [page(403), refusal(403, 'limit_exceeded'), 'limit_exceeded'],
   ] as const) {
     const afterOneRound = new AbortController()
@@ -76,6 +77,8 @@ class Socket extends EventTarget {
   static readonly CONNECTING = 0
   static all: Socket[] = []
   static isNodePaused = false
+  readonly OPEN = 1
+  readonly CLOSED = 3
   readyState = Socket.isNodePaused ? Socket.CONNECTING : 1
   isSilent = false
   isClosed = false
@@ -95,6 +98,7 @@ class Socket extends EventTarget {
 
   close(): void {
     this.isClosed = true
+    this.readyState = this.CLOSED
   }
 }
 Object.assign(globalThis, { WebSocket: Socket })
@@ -147,6 +151,25 @@ for (const [name, transport] of [
     )
   })
 }
+
+test('a closed WebSocket whose reconnection hangs is replaced', bounded, async (t) => {
+  const { node, socket } = await connect(t, socketTo('hanging'))
+  Socket.isNodePaused = true
+  socket.close()
+  t.mock.timers.tick(2000)
+  await until(t, () => Socket.all.length === 2)
+  Socket.isNodePaused = false // That handshake never ends, and the next would.
+  const outcomes: unknown[] = []
+  for (let seconds = 0; seconds < 60 && outcomes.at(-1) !== '0x1'; seconds++) {
+    t.mock.timers.tick(1000)
+    node
+      .request({ method: 'eth_blockNumber' })
+      .catch(() => 'failed')
+      .then((outcome) => outcomes.push(outcome))
+    await until(t, () => outcomes.length > seconds)
+  }
+  assert.deepEqual([outcomes[0], outcomes.at(-1)], ['failed', '0x1'])
+})
 
 test('a WebSocket is kept after one slow request', bounded, async (t) => {
   const { node, socket, stall } = await connect(t, socketTo('slow'))

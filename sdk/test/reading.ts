@@ -9,6 +9,7 @@ import {
   createTrestle,
   deposit,
   getTransfers,
+  lookUp,
   pay,
   quote,
   RefusedError,
@@ -176,8 +177,9 @@ await play({
       [ashgrove, brindle].flatMap((end) => Object.values(end)).filter((value) => isAddress(String(value))),
     )
     assert.ok(contracts.has(brindle.slot ?? '') && contracts.has(ashgrove.references))
+    for (const other of process.env.OTHER_DEAD_ENDS?.split(',') ?? assert.fail()) contracts.add(other)
     await pay(trestle, { account, order: deposit({ to: from, amount: '5', reference: 'to burn' }) })
-    const refusal = { name: 'RefusedError', message: /contract of the bridge/ }
+    const refusal = { name: 'RefusedError', message: /nobody could spend/ }
     for (const [direction, destination] of [
       ['deposits', 'brindle'],
       ['payouts', 'ashgrove'],
@@ -187,9 +189,8 @@ await play({
       const ordinary = { account, order: { direction, to, amount: '1', numbered: { series: 'ordinary', number: 1 } } }
       await assert.rejects(send(createTrestle(alone), ordinary), { code: 'invalid_config' })
       await assert.rejects(send(createTrestle({ ...alone, api: `${config.api}/nowhere` }), ordinary), { code: 'cannot_tell' })
-      const informed = createTrestle({ ...alone, deployment })
-      await send(informed, ordinary)
-      const clients = [informed, createTrestle({ ...config, api: [] }), createTrestle({ ...alone, api: config.api })]
+      const clients = [createTrestle({ ...config, api: [] }), createTrestle({ ...alone, api: config.api })]
+      for (const client of clients) await send(client, ordinary)
       for (const contract of contracts) {
         const order = { direction, to: contract as Address, amount: '1', numbered: { series: 'ordinary', number: 2 } }
         for (const client of clients) await assert.rejects(send(client, { account, order }), refusal)
@@ -333,16 +334,31 @@ await play({
     await passBlocks(3n)
     const head = await node('ashgrove').getBlock()
     let requests = 0
-    const pruned = through(async (call, forward) => {
+    const old: Between = async (call, forward) => {
       requests++
       if (call.method === 'eth_call')
         assert.equal(Object(call.params?.[1]).blockHash ?? head.hash, head.hash, 'missing trie node')
       if (!asksForHead(call)) return tagged(0)(call, forward)
       return { ...Object(await forward({ ...call, params: [toHex(head.number), false] })), number: toHex(head.number + 200_000n) }
-    })
+    }
+    const pruned = through(old, 'ashgrove', { oneNode: true })
     assert.deepEqual(await send(pruned, { account, order }), { ...sent, repeat: true })
     await assert.rejects(send(pruned, { account, order: { ...order, amount: '4' } }), /^ConflictError: .* already paid 3/)
     assert.ok(requests <= 30, `${requests} requests`)
+
+    // A load balancer could serve that block from a node on a replaced branch. The state still shows that the reference is used.
+    await assert.rejects(send(through(old), { account, order }), { code: 'cannot_tell', message: /set oneNode/ })
+    const { states } = await lookUp(through(old), { direction: 'deposits', from, references: ['long ago'] })
+    assert.deepEqual(states, ['paid'])
+
+    // On some ledgers the state knows no hashes at all, and a recent block is linked by its descendants' headers.
+    const hashless = through(async (call, forward) =>
+      Object(call.params?.[0]).data?.endsWith('60a05ff3') ? '0x' : forward(call),
+    )
+    const recent = { account, order: deposit({ to, amount: '3', reference: 'lately' }) }
+    const { tx } = await send(hashless, recent)
+    await passBlocks(3n)
+    assert.equal((await send(hashless, recent)).tx, tx)
   },
 
   async 'own payment at a lagging node'() {

@@ -163,7 +163,7 @@ await play({
     }
     const fresh = await measure(0)
     assert.ok(
-      fresh.every((count) => count > 0 && count <= 15),
+      fresh.every((count) => count > 0 && count <= 17),
       `it made ${fresh} requests`,
     )
     const sent = await Promise.all(

@@ -169,6 +169,12 @@ await play({
       await page.locator('button.working').waitFor({ state: 'detached' })
       assert.deepEqual(prompts, [])
     }
+    for (const to of process.env.OTHER_DEAD_ENDS?.split(',') ?? assert.fail()) {
+      await send(page, '5', to)
+      await sentOr(page, `${to} is a burn address or a contract of a Trestle bridge`)
+      await page.locator('button.working').waitFor({ state: 'detached' })
+      assert.deepEqual(prompts, [])
+    }
   },
 
   async 'true causes'() {

@@ -1,9 +1,9 @@
 // Scenes of what goes wrong while a visitor sends, for which web_test.go prepares a network with a gateway.
 import assert from 'node:assert/strict'
-import { deposit, pay } from '@trestle/sdk'
+import { deposit, Gateway, pay, wait } from '@trestle/sdk'
 import type { Page } from 'playwright-core'
 import { account, trestle } from '../../sdk/test/client.ts'
-import { play, spending, until } from '../../sdk/test/network.ts'
+import { find, play, spending, until } from '../../sdk/test/network.ts'
 import { api, browser, click, connect, context, friend, newCustomer, openPayments, see, send, sent, visitor } from './browser.ts'
 import { Wallet } from './scripted-wallet.ts'
 
@@ -167,6 +167,33 @@ await play({
       await search(page, text)
       await see(page, found)
     }
+  },
+
+  async 'instant payment'() {
+    const gateway = new Gateway({ urls: [find('gateway-1').url], apiKey: process.env.API_KEY ?? '' })
+    const { id } = await gateway.create({ idempotency_key: 'at once', recipient: friend, amount: '3', speed: 'instant' })
+    const { hash, block } = (await gateway.wait(id)).destination ?? assert.fail()
+    const ran = { ledger: 'brindle', block, final: true }
+    await assert.rejects(wait(trestle, { tx: hash, minBlock: `brindle:${block}` }), { code: 'not_found', ran })
+    const page = await context.newPage()
+    await page.goto(`${api}/#/tx/${hash}`)
+    await see(page, `This transaction succeeded in Brindle block ${block}, and the bridge has no transfer under it.`)
+    assert.equal(await page.getByText('keeps looking').count(), 0)
+  },
+
+  // The state no longer knows the payment's block, and a wallet's node may be a load balancer.
+  async 'retry of an old payment'() {
+    await pay(trestle, { account, order: deposit({ to: friend, amount: '22', reference: 'long ago' }), final: true })
+    const wallet = await openForm()
+    await wallet.page.evaluate(`{
+      const { request } = ethereum
+      ethereum.request = (call) => request(call).then((reply) =>
+        call.params?.[0] === 'latest' ? { ...reply, number: '0x' + (Number(reply.number) + 200000).toString(16) } : reply)
+    }`)
+    await wallet.page.getByLabel('Reference').fill('long ago')
+    await send(wallet.page, '22')
+    await see(wallet.page, 'had been paid already')
+    assert.equal(wallet.count('eth_signTypedData_v4'), 0)
   },
 
   async 'invisible characters'() {

@@ -10,6 +10,7 @@ import (
 
 // IsDeadEnd reports whether nobody could spend what an address gets: it is zero, or a contract of the bridge on either ledger.
 // An older deployment file does not name Governance, References and Slot, so pass each ledger's status, or nil if it is not known.
+// It needs no node. FindDeadEnds, which does, also finds the contracts of other bridges.
 //
 // SECURITY: this is the one list of such recipients. The SDK's copy is checkRecipient, and TestEveryInterfaceRefusesTheBridgesOwnContracts
 // holds both to it.

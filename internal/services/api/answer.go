@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
@@ -161,14 +162,29 @@ func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
 
 // notFound says that there is no such transfer up to the blocks of an empty page, unless the replica cannot tell.
 func (s *server) notFound(page TransferPage, what string) error {
-	if page.lacksVersion1 {
-		return behindError(index.ErrLacksVersion1)
-	}
 	detail := fmt.Sprintf("There is no %s up to %s", what, page.AsOf.Blocks(s.contracts))
 	if !page.PrunedBefore.IsZero() {
 		detail += ", unless it ended before " + page.PrunedBefore.Format(time.RFC3339) + ", which is beyond this replica's retention"
 	}
-	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail + "."}, page.AsOf, page.PrunedBefore}
+	return deny(page, detail+".", nil)
+}
+
+// noTransfer is notFound for a transaction that succeeded in a block within the retention.
+func (s *server) noTransfer(page TransferPage, tx common.Hash, side protocol.Side, block uint64) error {
+	detail := fmt.Sprintf("Transaction %s ran in %s block %d, and the bridge has no transfer under it up to %s.",
+		tx, s.contracts.Name(side), block, page.AsOf.Blocks(s.contracts))
+	if side == protocol.Brindle {
+		detail += " An instant payment is such a transaction, because it does not cross the bridge."
+	}
+	page.PrunedBefore = time.Time{}
+	return deny(page, detail, &Ran{side.String(), block, page.tips[side].State.Finality().FinalAt(protocol.Lanes-1, block) <= page.tips[side].Number})
+}
+
+func deny(page TransferPage, detail string, ran *Ran) error {
+	if page.lacksVersion1 {
+		return behindError(index.ErrLacksVersion1)
+	}
+	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}, page.AsOf, page.PrunedBefore, ran}
 }
 
 func tryAgain(problem error) error {

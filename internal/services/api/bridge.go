@@ -81,11 +81,14 @@ func isClosed(side protocol.Side, end *index.State) bool {
 //
 // SECURITY: a quote without that answer would pass for a yes, so it is not given.
 func (s *server) refuses(ctx context.Context, side protocol.Side, tips index.Tips, recipient common.Address) (_ *bool, err error) {
-	if bridge.IsDeadEnd(s.contracts, recipient, &tips[protocol.Ashgrove].State.Status, &tips[protocol.Brindle].State.Status) {
+	if s.isOwnDeadEnd(tips, recipient) {
 		return new(true), nil
 	}
-	if !s.limiter.charge(ctx, 1, 0) {
-		return nil, tryAgain(huma.Error429TooManyRequests("Checking the recipient needs a ledger's node, and node_rate is spent. Try again in a second."))
+	if !s.limiter.charge(ctx, 2, 0) {
+		return nil, noRoomForRecipient()
+	}
+	if found, err := s.findDeadEnds(ctx, tips, []common.Address{recipient}); err != nil || len(found) > 0 {
+		return new(true), err
 	}
 	var refused bool
 	tip, contract := tips[side], bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}

@@ -119,6 +119,7 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	get(s, api, "getStatement", "/v1/statement", "What an account sent and received in a period, with its balances", s.statement, http.StatusGone)
 	get(s, api, "getReference", "/v1/references", "Whether a sender has paid or cancelled a reference", s.reference)
 	get(s, api, "getInstantPayments", "/v1/instant-payments", "Which of a sender's texts have paid on Brindle, in place of a deposit", s.instantPayments)
+	get(s, api, "getDeadEnds", "/v1/dead-ends", "Which of some recipients could never spend what they got", s.deadEnds)
 	get(s, api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
 	get(s, api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
 	get(s, api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))

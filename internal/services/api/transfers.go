@@ -43,6 +43,8 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	case unlogged != nil:
 	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
 		return page, false, s.beyondRetention()
+	case kept.Succeeded && kept.holdsAt(page.tips[kept.side], s.store.History(kept.side)):
+		return page, false, s.noTransfer(page, tx, kept.side, kept.Block)
 	case cause != nil:
 		doubt := "the transaction is pending or has failed"
 		if !page.PrunedBefore.IsZero() {

@@ -24,6 +24,14 @@ type NotFound struct {
 	huma.ErrorModel
 	AsOf         AsOf      `json:"as_of"`
 	PrunedBefore time.Time `json:"pruned_before,omitzero" doc:"If present, the replica no longer has the transfers that ended before this time, and says nothing of them."`
+	Ran          *Ran      `json:"ran,omitempty" doc:"If present, the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction."`
+}
+
+// Ran places a transaction that succeeded.
+type Ran struct {
+	Ledger string `json:"ledger" enum:"ashgrove,brindle"`
+	Block  uint64 `json:"block"`
+	Final  bool   `json:"final" doc:"No reorg is expected to replace that block."`
 }
 
 // Tx is a transaction at one end of a transfer.
@@ -116,7 +124,7 @@ type Quote struct {
 	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down."`
 	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that is to replace the source's end."`
 	Ratio            *Ratio          `json:"ratio,omitempty" doc:"Once a loss is shared, a payout is sent at this ratio."`
-	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: it is zero or a contract of the bridge, or a deposit to it would be refunded, or a payout owed."`
+	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: getDeadEnds lists it, or a deposit to it would be refunded, or a payout owed."`
 	Minimum          protocol.Amount `json:"minimum"`
 	Maximum          protocol.Amount `json:"maximum"`
 	FeeWei           string          `json:"fee_wei" pattern:"^[0-9]+$" doc:"The lane's fee, to send along in the source's native token. Tokens cross one for one, unless there is a ratio."`

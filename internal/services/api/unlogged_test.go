@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/big"
 	"net/http"
@@ -51,10 +52,47 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 		tx := crypto.Keccak256Hash([]byte(name))
 		path := "/v1/transactions/" + tx.Hex()
 		if r.nodes[protocol.Brindle].outcomes.Store(tx, c.outcome); c.want == "" {
-			r.refuses(path, http.StatusNotFound, "There is no transfer under transaction")
+			r.refuses(path, http.StatusNotFound, fmt.Sprintf(`ran in Brindle block %d, and the bridge has no transfer`, tip.Number))
 		} else if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != c.want || got.Direction != protocol.Payouts {
 			t.Errorf("%s, so it should be %s: %+v", name, c.want, got)
 		}
+	}
+}
+
+func TestATransactionThatRanIsToldFromAMadeUpHash(t *testing.T) {
+	r := startReplica(t)
+	tx := common.Hash{9}
+	r.Brindle.Pass(1)
+	r.index()
+	ran := func() *Ran {
+		var problem NotFound
+		reply := r.request(unknownTx)
+		if err := json.Unmarshal(reply.Body.Bytes(), &problem); err != nil || reply.Code != http.StatusNotFound {
+			t.Fatalf("%d %s: %v", reply.Code, reply.Body, err)
+		}
+		return problem.Ran
+	}
+	if got := ran(); got != nil {
+		t.Errorf("a made-up hash ran: %+v", got)
+	}
+	block := r.Brindle.Tip()
+	r.nodes[protocol.Brindle].outcomes.Store(tx, receiptAt(block, true))
+	if got := ran(); got == nil || *got != (Ran{"brindle", block.Number, false}) {
+		t.Errorf("in the newest block it gives %+v", got)
+	}
+
+	r.Brindle.Reorg(1, false)
+	r.nodes[protocol.Brindle].outcomes.Delete(tx)
+	r.index()
+	if got := ran(); got != nil {
+		t.Errorf("after a reorg has dropped it, it gives %+v", got)
+	}
+
+	r.nodes[protocol.Brindle].outcomes.Store(tx, receiptAt(r.Brindle.Tip(), true))
+	r.Brindle.Pass(40)
+	r.index()
+	if got := ran(); got == nil || !got.Final {
+		t.Errorf("in a deep block it gives %+v", got)
 	}
 }
 

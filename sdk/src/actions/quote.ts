@@ -1,10 +1,10 @@
-import { ApiError, answer, listContracts, type Schemas } from '../api.ts'
+import { ApiError, answer, type Schemas } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { checkRecipient } from '../model/deployment.ts'
 import { action, RefusedError } from '../model/errors.ts'
 import { type Terms, validateTerms } from '../model/order.ts'
+import { checkNoDeadEnd } from '../paying/recipients.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 
 /** An `Order` can be passed as it is. */
@@ -25,7 +25,9 @@ export const quote = action(
     const found = await answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
       throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
     })
-    if (to && found.recipient_refused) checkRecipient(to, ...(await listContracts(api, signal)))
+    if (to && found.recipient_refused) {
+      checkNoDeadEnd(to, (await answer(api.GET('/v1/dead-ends', { params: { query: { addresses: to } }, signal }))).addresses)
+    }
     return found
   },
 )

@@ -53,7 +53,8 @@ export const getTransfers = action(
 /**
  * Waits until a transaction's transfers have ended: those of the orders in `of`, in that order, or else all. Check their stages,
  * since a transfer may be refunded. If the transaction fails, or stays out of the blocks, it throws an {@link UnconfirmedError}:
- * another transaction may carry the same orders, and sending them again finds out.
+ * another transaction may carry the same orders, and sending them again finds out. Without `of`, a transaction that ran and is no
+ * transfer throws an {@link ApiError} that has `ran`.
  */
 export const wait = action(
   async (trestle: Trestle, { tx, of, ...options }: WaitOptions<Found[]> & { tx: Hash; of?: Paid }): Promise<Found[]> => {
@@ -91,8 +92,9 @@ export const wait = action(
         if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
         if (transfers.every((each) => isOver(each, behind, options))) return transfers.map((each) => end(trestle, each))
       } catch (error) {
-        const isLost = error instanceof ApiError && error.status === 404 && Date.now() - foundAt >= notFoundGrace
-        if (isLost) throw new UnconfirmedError(error)
+        if (error instanceof ApiError && error.status === 404 && (error.ran?.final || Date.now() - foundAt >= notFoundGrace)) {
+          throw error.ran && !of ? error : new UnconfirmedError(error)
+        }
         rideOut(error, options)
       }
     }

@@ -19,6 +19,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/dead-ends": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Which of some recipients could never spend what they got */
+        get: operations["getDeadEnds"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/deployment": {
         parameters: {
             query?: never;
@@ -445,6 +462,11 @@ export interface components {
             /** @description The Vault's caps. */
             payouts: components["schemas"]["CapUse"];
         };
+        DeadEnds: {
+            /** @description Those that are zero, the burn address, or a contract of any Trestle bridge on either ledger. */
+            addresses: Hex[];
+            as_of: components["schemas"]["AsOf"];
+        };
         Debts: {
             /** @description Payouts that the dollar refused, and struck debts that were restored. */
             added: string;
@@ -738,6 +760,8 @@ export interface components {
              * @description If present, the replica no longer has the transfers that ended before this time, and says nothing of them.
              */
             pruned_before?: string;
+            /** @description If present, the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction. */
+            ran?: components["schemas"]["Ran"];
             /**
              * Format: int64
              * @description HTTP status code
@@ -823,7 +847,7 @@ export interface components {
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
-            /** @description If a recipient was given: it is zero or a contract of the bridge, or a deposit to it would be refunded, or a payout owed. */
+            /** @description If a recipient was given: getDeadEnds lists it, or a deposit to it would be refunded, or a payout owed. */
             recipient_refused?: boolean;
             /** @description What the destination's caps would let this lane deliver now. */
             room: string;
@@ -838,6 +862,14 @@ export interface components {
             wait_s?: number;
             /** @description The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime. */
             would_expire: boolean;
+        };
+        Ran: {
+            /** Format: int64 */
+            block: number;
+            /** @description No reorg is expected to replace that block. */
+            final: boolean;
+            /** @enum {string} */
+            ledger: "ashgrove" | "brindle";
         };
         Ratio: {
             assets: string;
@@ -1148,6 +1180,67 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Caps"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
+    getDeadEnds: {
+        parameters: {
+            query: {
+                /** @description Up to 75, joined by commas. */
+                addresses: Hex;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DeadEnds"];
                 };
             };
             /** @description Unprocessable Entity */

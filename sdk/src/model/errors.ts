@@ -33,6 +33,16 @@ export class CannotTellError extends TrestleError {
   }
 }
 
+/** Unlike a node that is behind, this does not pass. */
+export class TooOldError extends CannotTellError {
+  constructor(block: string) {
+    super(
+      `The answer rests on ${block}, which is too old to check through one URL. ` +
+        'If that is one node and no load balancer, set oneNode. Otherwise list three transports.',
+    )
+  }
+}
+
 /** The payment may or may not go through. To find out safely, call again with the same order or batch. */
 export class UnconfirmedError extends TrestleError {
   override name = 'UnconfirmedError'

@@ -1,11 +1,10 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
 import { type Address, type ContractFunctionParameters, isAddressEqual } from 'viem'
-import { listContracts } from '../api.ts'
 import { destinationOf, type Ledger, type Trestle } from '../client.ts'
 import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from '../generated/abi.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
-import { checkRecipient, type End } from '../model/deployment.ts'
-import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
+import { checkRecipient } from '../model/deployment.ts'
+import { CannotTellError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { atBest, capWait, outlasts, type Queue } from '../model/queue.ts'
 import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
@@ -18,6 +17,7 @@ import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
 import { admitAfterRepairs } from './lost.ts'
 import type { Subject } from './paid.ts'
+import { checkNoDeadEnd, findDeadEnds } from './recipients.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
@@ -83,17 +83,19 @@ export async function arrivalOf(
   sent: readonly { from: Address; order: Order }[],
   head: Head,
 ): Promise<Arrival> {
-  const [orders, areToSelf] = [sent.map(({ order }) => order), sent.every(({ from, order }) => isAddressEqual(from, order.to))]
+  const orders = sent.map(({ order }) => order)
   const isDeposit = source.side === 'ashgrove'
   const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
-  const [overrun, there, listed] = await Promise.all([
+  const far = ledger && { ledger, head: await readHead(trestle, ledger, {}) }
+  const payees = [...new Set(sent.flatMap(({ from, order }) => (isAddressEqual(from, order.to) ? [] : order.to)))]
+  const finding = findDeadEnds(trestle, payees, { ledger: source, head }, far)
+  finding.catch(() => {}) // It is awaited last, since the other reads name the cause of a failure better.
+  const [overrun, there] = await Promise.all([
     isDeposit ? tagOverrun(source, outbox, head) : 0,
-    ledger && readDestination(trestle, ledger, source, orders),
-    ledger || areToSelf ? [] : contractsBeyond(trestle, source),
+    far && readDestination(far.ledger, far.head, source, orders),
   ])
-  const instant = isDeposit
-    ? await paidInstantly(trestle, source, sent, ledger && there && { ledger, head: there.head })
-    : undefined
+  const instant = isDeposit ? await paidInstantly(trestle, source, sent, far) : undefined
+  const deadEnds = await finding
   const inFlight = there ? inFlightOf(outbox, there.status) : []
   const lanes = ledger && there && isDeposit ? await readAhead(source, outbox, there.status, voidsOf(ledger, there.head)) : {}
   const ahead = { sent: inFlight.map(Number), ...lanes }
@@ -102,7 +104,8 @@ export async function arrivalOf(
     inFlight[lane] = (inFlight[lane] ?? 0n) + times * toUnits(order.amount)
   }
   const admit: Arrival['admit'] = (order) => {
-    checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {}, ...listed)
+    checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {})
+    checkNoDeadEnd(order.to, deadEnds)
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     const clash = instant?.get(order)
     if (clash) refuseWith(there?.head ?? head, clash)
@@ -143,18 +146,6 @@ export async function arrivalOf(
   return { destination: ledger && there && { ledger, ...there }, count, admit }
 }
 
-/** SECURITY: without a node of the destination, only the deployment or the API can show that a recipient is none of its contracts. */
-async function contractsBeyond({ api, deployment }: Trestle, source: Ledger): Promise<Partial<End>[]> {
-  const side = source.side === 'ashgrove' ? 'brindle' : 'ashgrove'
-  if (deployment[side].governance && deployment[side].references) return []
-  const unknown = `It is not known whether the recipient is one of the bridge's contracts on ${side}.`
-  const advice = `Give the client a transport for ${side}, or add governance, references and slot from the API's /v1/deployment to its deployment.`
-  if (!api.hasReplicas) throw new RefusedError(`${unknown} ${advice} An \`api\` will also do.`, { code: 'invalid_config' })
-  return source.unlessAborted(() =>
-    listContracts(api).catch((error) => Promise.reject(new CannotTellError(`${unknown} ${describe(error)} ${advice}`))),
-  )
-}
-
 /** The seconds of a deposit's lifetime that a late finality tag uses up. */
 async function tagOverrun(ledger: Ledger, { finalityTag }: Status, head: Head): Promise<number> {
   if (finalityTag === 0) return 0
@@ -183,8 +174,7 @@ function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { di
 }
 
 /** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
-async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger, orders: readonly Order[]): Promise<Destination> {
-  const head = await readHead(trestle, ledger, {})
+async function readDestination(ledger: Ledger, head: Head, source: Ledger, orders: readonly Order[]): Promise<Destination> {
   const recipients = [...new Set(orders.map(({ to }) => to))]
   const blocks =
     ledger.side === 'brindle'

@@ -12,9 +12,9 @@ import { refOf } from '../model/reference.ts'
 import { ConflictError, ReferenceUsedError } from '../model/used.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 import { checkCurrent, type Head, readHead } from '../reading/head.ts'
-import { refsPerRequest } from '../reading/instant-api.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
+import { refsPerRequest } from '../reading/shared-api.ts'
 import { paidUsesOf, type ReferenceState, type Use, usesOf } from '../reading/uses.ts'
 import type { Attempts } from '../transactions/job.ts'
 import { type PaymentLookup, paymentsOf, type Sent, type Told, tellPayment } from './paid.ts'
@@ -95,7 +95,7 @@ async function halfCancelled(
     if (await hasTreasury(brindle, texts, head)) states = (await usesOf(brindle, texts, head)).map(({ state }) => state)
   } else if (texts[0] && (await paysInstantly(trestle, source, texts[0], options))) {
     for (const { from, reference } of texts) {
-      states.push(await source.unlessAborted(() => trestle.instantApi.stateOnBrindle(from, refOf(reference), options.signal)))
+      states.push(await source.unlessAborted(() => trestle.sharedApi.stateOnBrindle(from, refOf(reference), options.signal)))
     }
   }
   return new Set(texts.filter((_, i) => states[i] === 'unused' || states[i] === 'unrecorded').map(({ reference }) => reference))
@@ -160,7 +160,7 @@ async function byApi(trestle: Trestle, source: Ledger, texts: Text[]): Promise<I
 }
 
 async function ask(
-  { api, instantApi }: Trestle,
+  { api, sharedApi }: Trestle,
   source: Ledger,
   sender: Address,
   refs: Hash[],
@@ -169,7 +169,7 @@ async function ask(
     const advice = 'Give the client a transport for brindle or an `api`, or use a numbered reference.'
     throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
   }
-  return instantApi.payments(sender, refs, source.unlessAborted).catch((error) => {
+  return sharedApi.payments(sender, refs, source.unlessAborted).catch((error) => {
     throw error instanceof TrestleError ? new CannotTellError(`${unknown} is not known. ${describe(error)}`) : error
   })
 }

@@ -1,4 +1,4 @@
-import { type EIP1193RequestFn, type FallbackTransport, type Transport, withTimeout } from 'viem'
+import { BaseError, type EIP1193RequestFn, type FallbackTransport, RpcRequestError, type Transport, withTimeout } from 'viem'
 import { getWebSocketRpcClient } from 'viem/utils'
 
 type Opened = ReturnType<Transport>
@@ -6,10 +6,15 @@ type Connection = Awaited<ReturnType<typeof getWebSocketRpcClient>>
 
 /** The connections that are being checked. Viem shares one among all the transports that have its URL. */
 const suspects = new WeakSet<Connection>()
-const isTimeout = (error: unknown): boolean => Object(error).name === 'TimeoutError'
+/** Any other failure is the connection's. */
+const isReply = (error: unknown): boolean =>
+  error instanceof BaseError && !!error.walk((inner) => inner instanceof RpcRequestError)
 
-/** Replaces a WebSocket that stays open and no longer answers. Viem keeps it for good, since its keep-alive awaits no reply. */
-export function leavingSilentSockets(transport: Transport): Transport {
+/**
+ * Replaces a WebSocket that no longer answers. Viem keeps an open one for good, since its keep-alive awaits no reply, and waits for
+ * ever for the handshake that is to replace a closed one.
+ */
+export function replacingDeadSockets(transport: Transport): Transport {
   return (options) => {
     const opened = transport(options)
     if (opened.config.type === 'fallback') {
@@ -26,23 +31,30 @@ export function leavingSilentSockets(transport: Transport): Transport {
 }
 
 function afterFailure({ config, value }: Opened, error: unknown): void {
-  if (config.type !== 'webSocket' || !isTimeout(error)) return
+  if (config.type !== 'webSocket' || !error || isReply(error)) return
   const connecting: Promise<Connection> | undefined = value?.getRpcClient()
-  connecting?.then((connection) => replaceIfSilent(connection, config.timeout)).catch(() => {}) // The next timeout checks again.
+  connecting?.then((connection) => replaceIfDead(connection, config.timeout)).catch(() => {}) // The next failure checks again.
 }
 
 /**
  * One slow request does not show that a connection is dead. And while the node itself is silent the connection is kept, because
  * viem waits for a handshake for ever, and would not go on to a fallback's next node.
  */
-async function replaceIfSilent(connection: Connection, timeout = 10_000): Promise<void> {
+async function replaceIfDead(connection: Connection, timeout = 10_000): Promise<void> {
   if (suspects.has(connection)) return
   suspects.add(connection)
   try {
     const { socket, url } = connection
-    if (!(await ping(connection, timeout).then(() => false, isTimeout))) return
+    if (await ping(connection, timeout).catch(() => false)) return
+    const isOpen = socket.readyState === socket.OPEN
+    if (!isOpen) await new Promise((resolve) => setTimeout(resolve, timeout)) // Viem is reconnecting.
+    if (connection.socket !== socket) return
     await withTimeout(() => pingAnew(url, timeout), { timeout })
-    if (connection.socket === socket) socket.close() // Viem reconnects, and renews the program's own subscriptions.
+    if (connection.socket !== socket) return
+    // Viem follows a socket's end by reconnecting, which renews the program's own subscriptions. If that has hung, the whole
+    // connection goes, and the next request makes another.
+    if (isOpen) socket.close()
+    else connection.close()
   } finally {
     suspects.delete(connection)
   }

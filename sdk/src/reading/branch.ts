@@ -4,6 +4,7 @@
 import { concat, type Hash, type Hex, size, slice, toHex, zeroHash } from 'viem'
 import { getBlock } from 'viem/actions'
 import type { Ledger } from '../client.ts'
+import { TooOldError } from '../model/errors.ts'
 import type { Payment } from '../model/payment.ts'
 import { type Head, readOnce } from './head.ts'
 
@@ -13,6 +14,8 @@ type Descendant = Block & { parentHash: Hash }
 /** EIP-2935's contract, and how many ancestors it has. Without it the state knows 256. */
 const history = '0x0000f90827f1c53a10cb7a02335b175320002935'
 const historyWindow = 8191n
+/** How far back a block is linked by reading every header between. */
+const mostParents = 64n
 
 /** Creation code that returns a zero, then the hashes of two blocks by BLOCKHASH, and then by EIP-2935. */
 function hashesProgram(blocks: readonly [bigint, bigint]): Hex {
@@ -25,7 +28,7 @@ function hashesProgram(blocks: readonly [bigint, bigint]): Hex {
 }
 
 /** Returns the hash of a block's ancestor, unless that is too old for its state to know. */
-async function ancestorOf({ node }: Ledger, block: Descendant, number: bigint): Promise<Hash | undefined> {
+async function hashInState({ node }: Ledger, block: Descendant, number: bigint): Promise<Hash | undefined> {
   if (number === block.number) return block.hash
   if (number === block.number - 1n) return block.parentHash
   if (number > block.number || number + historyWindow < block.number) return undefined
@@ -37,6 +40,25 @@ async function ancestorOf({ node }: Ledger, block: Descendant, number: bigint): 
   return known.find((hash) => hash !== zeroHash)
 }
 
+/** SECURITY: where the state does not know, a load balancer could answer from a node that has stayed on a replaced branch. */
+async function ancestorOf(ledger: Ledger, block: Descendant, number: bigint): Promise<Hash | undefined> {
+  const hash = await hashInState(ledger, block, number)
+  if (hash || !ledger.mayBeBalanced) return hash
+  if (number + mostParents < block.number) throw new TooOldError(`${ledger.name} block ${number}`)
+  return hashByParents(ledger, block, number)
+}
+
+/** For a ledger whose state does not have the hashes that its nodes give. */
+async function hashByParents(ledger: Ledger, block: Descendant, number: bigint): Promise<Hash> {
+  const heights = Array.from({ length: Number(block.number - number) - 1 }, (_, i) => block.number - 1n - BigInt(i))
+  let { parentHash } = block
+  for (const parent of await Promise.all(heights.map((blockNumber) => getBlock(ledger.node, { blockNumber })))) {
+    if (parent.hash !== parentHash) throw otherBranch(ledger, parent.number)
+    parentHash = parent.parentHash
+  }
+  return parentHash
+}
+
 const otherBranch = ({ name }: Ledger, number: bigint): Error =>
   new Error(`The node of ${name} showed block ${number} of another branch than it has now. Try again.`)
 
@@ -45,7 +67,7 @@ export async function checkAncestor(ledger: Ledger, older: Block, newer: Descend
   if (((await ancestorOf(ledger, newer, older.number)) ?? older.hash) !== older.hash) throw otherBranch(ledger, older.number)
 }
 
-/** Throws unless the blocks of some logs are of the head's branch. Of one that is too old for its state, the node is believed. */
+/** Throws unless the blocks of some logs are of the head's branch. Of one that is too old for its state, the nodes are believed. */
 export async function checkStanding(
   ledger: Ledger,
   head: Head,

@@ -2,7 +2,7 @@
 import type { Address } from 'viem'
 import { estimateGas } from 'viem/actions'
 import type { Ledger, Payer, Trestle } from '../client.ts'
-import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
+import { describe, RefusedError, TooOldError, UnconfirmedError } from '../model/errors.ts'
 import { nextTick } from '../plumbing/poll.ts'
 import { type Head, readHead, refuseWith } from '../reading/head.ts'
 import { accountOf, type Signer } from './account.ts'
@@ -62,6 +62,7 @@ export async function transact(
       } catch (error) {
         if (job.signal?.aborted) break // Its requests were cut short, so the error says nothing of the ledger.
         if (!sent.hasStarted || error instanceof UnconfirmedError) throw error
+        if (error instanceof TooOldError) throw new UnconfirmedError(error)
         // An earlier attempt may still be in the mempool.
         if (error instanceof RefusedError) throw sent.hashes.length > 0 ? new UnconfirmedError(error) : error
         lastError = error

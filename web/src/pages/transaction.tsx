@@ -8,7 +8,7 @@ import { Notice } from '../parts/states.tsx'
 import { loadAttempts } from '../send/drafts.ts'
 import { Batch } from '../transfer/batch.tsx'
 import { Details, SendAgain } from '../transfer/details.tsx'
-import { Lookup, noneUpTo, Unknown } from '../transfer/lookup.tsx'
+import { Lookup, NoTransfer, noneUpTo, Unknown } from '../transfer/lookup.tsx'
 
 type Props = {
   hash: Hash
@@ -33,11 +33,22 @@ export function TransactionPage({ hash, view, query }: Props): VNode {
     const ours = (await getTransfers({ api }, { tx: hash })).transfers.find(isOurs)
     return ours ? { transfers: [ours], as_of: ours.asOf } : page
   }
-  const live = useLive(() => load().catch(noneUpTo), { key: JSON.stringify([params, mark]), everyMs: 1000 })
+  const live = useLive(() => load().catch(noneUpTo), {
+    key: JSON.stringify([params, mark]),
+    everyMs: 1000,
+    isSettled: (page) => 'none' in page && !!page.ran?.final,
+  })
   useRestart(live)
   return (
     <Lookup live={live}>
       {(page) => {
+        if ('none' in page && page.ran) {
+          return (
+            <NoTransfer hash={hash} ran={page.ran}>
+              {attempt && <SendAgain attempt={attempt} />}
+            </NoTransfer>
+          )
+        }
         const [first, second] = 'none' in page ? [] : page.transfers
         if ('none' in page || !first) {
           const advice = (

@@ -16,7 +16,7 @@ import { Failure, Resumed, Twin } from './notices.tsx'
 import { OpenPayments, UnseenPayments } from './open-payments.tsx'
 import { useOrder } from './order.ts'
 import { isAnswered, isLifted, mayBePaid } from './outdated.ts'
-import { type Payment, payWithGas, payWithoutGas } from './pay.ts'
+import { type Payment, paidBefore, payWithGas, payWithoutGas } from './pay.ts'
 import type { Fields } from './problems.ts'
 import { useSponsorship } from './sponsor.ts'
 import { Terms } from './terms.tsx'
@@ -84,7 +84,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     checkOwner(attempt)
     if (twins.stop(attempt)) return
     lastAttempt.current = attempt
-    const { tx, repeat } = await how({ site, sender, attempt, signal, report })
+    const { tx, repeat } = await how({ site, sender, attempt, signal, report }).catch((error) => paidBefore(attempt, error))
     if (!element.current) return updatePayment(attempt, { isUnseen: true }) // The visitor has gone to another page.
     texts.forget()
     location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`

@@ -1,8 +1,9 @@
 // Makes one attempt at a payment, by a transaction of the wallet's or through a sponsor.
-import { authorize, maxBlock, RefusedError, type Sent, send, submit } from '@trestle/sdk'
+import { authorize, CannotTellError, maxBlock, RefusedError, type Sent, send, submit } from '@trestle/sdk'
 import { type Site, seen } from '../data.ts'
 import { type Attempt, dropAttempt, saveAttempt } from './drafts.ts'
 import type { Sender } from './funds.ts'
+import { lookUpAttempt } from './settle.ts'
 import { haveSponsored } from './sponsor.ts'
 
 export type Payment = { site: Site; sender: Sender; attempt: Attempt; signal: AbortSignal; report(step: string): void }
@@ -43,6 +44,15 @@ export async function payWithoutGas({ site, sender: { trestle, address }, attemp
   const tx = await haveSponsored(site, attempt, authorization, signal)
   saveAttempt({ ...attempt, tx })
   return { tx, repeat: false }
+}
+
+/** A wallet's node is not believed about old blocks, so the API names the transaction of a payment that was made long ago. */
+export async function paidBefore(attempt: Attempt, error: unknown): Promise<Carried> {
+  const found = error instanceof CannotTellError ? await lookUpAttempt(attempt).catch(() => undefined) : undefined
+  if (!found?.ours?.final) throw error
+  const tx = found.ours.source.hash
+  saveAttempt({ ...attempt, tx })
+  return { tx, repeat: true }
 }
 
 function record(attempt: Attempt, { tx, repeat, minBlock, otherBridge }: Sent): Carried {
