@@ -145,7 +145,7 @@ func (w *world) pursue(group ...*key) {
 			switch isOpen := k.id != "" && k.endedIn != w.losses; {
 			case k.isUnwanted && isOpen && w.chance(0.5):
 				go w.ask(k, http.MethodPost, "/cancel")
-			case isOpen && w.chance(0.5/float64(len(group))):
+			case (isOpen || k.isInDoubt()) && w.chance(0.5/float64(len(group))):
 				go w.ask(k, http.MethodGet, "")
 			case k.end != "" && k.request.Order == nil && !w.story.hasDeepReorg && w.chance(0.01):
 				go w.createOther(k)
@@ -199,7 +199,7 @@ func (w *world) ask(k *key, method, verb string) {
 	case !isAnswered:
 	case refused == nil:
 		w.shown(k, asked, payment)
-	case refused.Code == payments.NotFound:
+	case refused.Code == payments.NotFound || refused.Code == payments.PaymentUnknown:
 		w.forgotten(k, asked, refused)
 	case refused.Code == payments.PaymentPruned:
 		k.mustRepeat = true

@@ -1,11 +1,13 @@
 package gatewaysim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -24,6 +26,7 @@ func (w *world) reorgTooDeeply() {
 	w.isUndermined, w.haveSignersStopped = true, true
 	w.reached("too deep a reorg of " + l.Title())
 	l.reorg(depth, pick(w, 0, 0.5, 1, 1))
+	go w.attendDoubts()
 
 	w.sleep(1, 6)
 	for _, l := range w.ledgers {
@@ -34,6 +37,41 @@ func (w *world) reorgTooDeeply() {
 	w.sleep(1, 15)
 	w.govern("resumes", w.bridge.Resume)
 	w.haveSignersStopped = false
+}
+
+// attendDoubts settles the payments that the gateway lists, as soon as it lets the operator, and even before the repair.
+func (w *world) attendDoubts() {
+	for {
+		if w.sleep(5, 25); w.isRestoring || w.isRecovering || !slices.ContainsFunc(w.keys, (*key).isInDoubt) {
+			continue
+		}
+		p := w.newProcess("settle")
+		time.AfterFunc(pick(w, w.seconds(0, 2), time.Minute, time.Minute), p.kill)
+		w.logf("%s has ended: %v", p.name, p.settleDoubts(w.decide))
+		p.isDead = true
+	}
+}
+
+// decide asks the recipient, who cannot tell twins apart. A payment that is still on its way counts as unpaid, which the gateway must refuse.
+func (w *world) decide(payment payments.Payment) string {
+	k := w.keyOf(payment.IdempotencyKey)
+	switch {
+	case k != nil && k.purpose.timesPaid(w.ledgers[k.purpose.side].head()) == 0 && !k.purpose.isShunned:
+		w.reached("doubt decided: unpaid")
+		return "unpaid"
+	case payment.Status.Ended():
+		return string(payment.Status)
+	}
+	w.reached("doubt decided: paid")
+	return string(payments.Succeeded)
+}
+
+func (k *key) isInDoubt() bool { return k.last.Reason.Code == "in_doubt" }
+
+// isErased reports that a payment of the treasury has succeeded, and that its recipient has nothing.
+func (w *world) isErased(k *key) bool {
+	p := k.purpose
+	return k.hasSucceeded() && k.request.Order == nil && !p.isShunned && p.timesPaid(w.ledgers[p.side].head()) == 0
 }
 
 // govern has the admin make some calls. Each takes a second of the bridge's own clock, so the ledgers stand still for that long.

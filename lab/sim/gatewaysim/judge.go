@@ -27,9 +27,15 @@ const (
 	crashed     = "crashed"
 )
 
+// isExcused reports whether too deep a reorg has lifted a rule. A key must still pay once. Unless the database has lost data too,
+// every payment must also end, and one that the reorg has erased must be listed, and made good.
+func (w *world) isExcused(kind string) bool {
+	return w.isUndermined && kind != paidTwice && kind != crashed && (kind != stalled || w.story.losses > 0)
+}
+
 // patience is how long anything may take once the faults have ended.
 func (w *world) patience() time.Duration {
-	if w.isUndermined {
+	if w.isExcused(stalled) {
 		return 100 * time.Second // Nothing is demanded, so it only gives a second payment the time to be made.
 	}
 	return 8 * time.Minute
@@ -225,7 +231,7 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 func (w *world) settle() {
 	isOpen := func(k *key) bool {
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
-		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused
+		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused || k.isInDoubt() || w.isErased(k)
 	}
 	if await(w.patience(), func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
 		return

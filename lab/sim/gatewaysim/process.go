@@ -37,7 +37,7 @@ var (
 	errKilled = errors.New("the process has been killed")
 )
 
-// process is a replica, or one run of `trestle gateway recover`. It freezes and dies at its edges: its goroutines run on, but
+// process is a replica, or one run of an operator's command. It freezes and dies at its edges: its goroutines run on, but
 // nothing that they do gets out.
 type process struct {
 	w      *world
@@ -213,8 +213,8 @@ func (n *node) costs(ctx context.Context, number uint64, accounts []common.Addre
 	})
 }
 
-// recover is `trestle gateway recover --pay-queued --cancel`.
-func (p *process) recover(cancel []string) error {
+// command runs one of the operator's commands.
+func (p *process) command(run func(recovery.Config) error) error {
 	defer func() { p.server.users-- }()
 	db, err := p.openStore(p.life)
 	if err != nil {
@@ -223,5 +223,29 @@ func (p *process) recover(cancel []string) error {
 	defer db.Close()
 	ledgers := p.openClient()
 	defer ledgers.Close()
-	return recovery.Run(p.life, recovery.Config{Client: ledgers, Key: treasuryKey, Store: db, Cancel: cancel, PayQueued: true, Out: p})
+	return run(recovery.Config{Client: ledgers, Key: treasuryKey, Store: db, Out: p})
+}
+
+// recover is `trestle gateway recover --pay-queued --cancel`.
+func (p *process) recover(cancel []string) error {
+	return p.command(func(config recovery.Config) error {
+		config.Cancel, config.PayQueued = cancel, true
+		return recovery.Run(p.life, config)
+	})
+}
+
+// settleDoubts is `trestle gateway doubts`, and then `trestle gateway settle`.
+func (p *process) settleDoubts(decide func(payments.Payment) (decision string)) error {
+	return p.command(func(config recovery.Config) error {
+		decisions := map[string]recovery.Decision{}
+		err := recovery.Doubts(p.life, config, func(d *recovery.Doubt) error {
+			decisions[d.ID] = recovery.Decision(decide(d.Payment))
+			fmt.Fprintf(p, "%s (%s) is %s, and in doubt: %s. The decision is %s", d.IdempotencyKey, d.ID, d.Status, d.Evidence(), decisions[d.ID])
+			return nil
+		})
+		if err != nil || len(decisions) == 0 {
+			return err
+		}
+		return recovery.Settle(p.life, config, decisions)
+	})
 }

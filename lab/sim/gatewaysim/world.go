@@ -90,9 +90,9 @@ func (w *world) finish() {
 	w.end(w.result)
 }
 
-// fail ends the run. After too deep a reorg an end may change, and a payment may wait for a person, so it is enough that no key pays twice.
+// fail ends the run.
 func (w *world) fail(kind, format string, args ...any) {
-	if w.isUndermined && kind != paidTwice && kind != crashed {
+	if w.isExcused(kind) {
 		w.reached("after too deep a reorg: " + kind)
 		return
 	}
