@@ -50,6 +50,8 @@ type Block struct {
 	Header    *types.Header
 	Receipts  types.Receipts
 	Published time.Time
+	// ExecutionGas and StateGas are the two parts of its gas, which its header does not tell apart.
+	ExecutionGas, StateGas uint64
 	// Dropped lists the transactions that the reorg which made this block dropped for good.
 	Dropped []common.Hash
 	// Holding is what the ledger's state says at this block, if it could be read:
@@ -70,10 +72,11 @@ type Checker struct {
 
 // blockTree is every block that one ledger has published.
 type blockTree struct {
-	chain         protocol.Side
-	contracts     Contracts
-	confirmations []uint64
-	opening       map[common.Address]uint64
+	chain          protocol.Side
+	contracts      Contracts
+	confirmations  []uint64
+	takesOneUpdate bool
+	opening        map[common.Address]uint64
 	// refusable is who may ever have been refused a credit, on any branch.
 	refusable map[common.Address]bool
 	dropped   map[common.Hash]bool
@@ -98,14 +101,15 @@ func New(schedule *scenario.Schedule, setup Setup) *Checker {
 	c := &Checker{schedule: schedule}
 	for _, chain := range protocol.Sides {
 		l := &blockTree{
-			chain:         chain,
-			contracts:     setup.Contracts[chain],
-			confirmations: schedule.Scenario.Ledger(chain).Confirmations,
-			opening:       openings[chain].Balances,
-			refusable:     map[common.Address]bool{},
-			dropped:       map[common.Hash]bool{},
-			byHash:        map[common.Hash]*block{},
-			genesis:       &block{tally: tally{holding: int64(supply), booked: int64(supply), caps: setup.Caps[chain]}},
+			chain:          chain,
+			contracts:      setup.Contracts[chain],
+			confirmations:  schedule.Scenario.Ledger(chain).Confirmations,
+			takesOneUpdate: chain == protocol.Brindle && schedule.Scenario.Ledger(chain).TakesOneUpdate(),
+			opening:        openings[chain].Balances,
+			refusable:      map[common.Address]bool{},
+			dropped:        map[common.Hash]bool{},
+			byHash:         map[common.Hash]*block{},
+			genesis:        &block{tally: tally{holding: int64(supply), booked: int64(supply), caps: setup.Caps[chain]}},
 		}
 		for _, refused := range append(openings[chain].Refused, deadEnds...) {
 			l.refusable[refused] = true

@@ -39,7 +39,7 @@ func (c *Checker) Collect(ctx context.Context, chain protocol.Side, source Sourc
 		also(chain, p)
 		blocks := make([]Block, len(p.Blocks))
 		for i, b := range p.Blocks {
-			blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At}
+			blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At, ExecutionGas: b.Gas.Execution, StateGas: b.Gas.State}
 		}
 		if len(blocks) > 0 {
 			head := &blocks[len(blocks)-1]

@@ -132,7 +132,7 @@ type block struct {
 	number    uint64
 	timestamp uint64
 	published time.Time
-	gasUsed   uint64
+	use       blockUse
 
 	queued    []entry
 	delivered []delivery

@@ -27,7 +27,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 		number:    raw.Header.Number.Uint64(),
 		timestamp: raw.Header.Time,
 		published: raw.Published,
-		gasUsed:   raw.Header.GasUsed,
+		use:       useOf(raw),
 	}}
 	for _, receipt := range raw.Receipts {
 		if receipt.Status != types.ReceiptStatusSuccessful {
@@ -45,7 +45,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 		in.transaction(e)
 	}
 	in.checkCaps()
-	if l.chain == protocol.Brindle && len(in.deliveryTxs) > 1 {
+	if l.takesOneUpdate && len(in.deliveryTxs) > 1 {
 		in.report(BrokenRule, fmt.Sprintf("the minter took %d deliveries", len(in.deliveryTxs)), in.deliveryTxs...)
 	}
 	if raw.Holding != nil && amountOf(raw.Holding) != in.holding {

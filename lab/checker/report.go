@@ -60,32 +60,8 @@ type LedgerReport struct {
 	PausedAt   Seconds `json:"paused_at_s"`   // when it was first paused, from the start of the run
 	PauseAfter Seconds `json:"pause_after_s"` // the same, from the first forgery
 	Gas        Gas     `json:"gas"`
-	// GasPerBlock covers the surviving blocks in which traffic was offered in both directions.
-	GasPerBlock struct {
-		Mean uint64 `json:"mean"`
-		Max  uint64 `json:"max"`
-	} `json:"gas_per_block"`
+	BlockUse
 	Flood *Flood `json:"flood,omitempty"` // sent from this ledger
-}
-
-// Gas is what the bridge cost on a ledger's surviving chain.
-type Gas struct {
-	Transfers  uint64 `json:"transfers"` // sent from this ledger by users
-	Sending    uint64 `json:"sending"`
-	Batches    uint64 `json:"batches"`
-	Entries    uint64 `json:"entries"` // delivered to this ledger
-	Delivering uint64 `json:"delivering"`
-	// Wasted went on transactions that reverted, pauses aside: coordinators getting in each other's way.
-	Wasted uint64 `json:"wasted"`
-}
-
-func (g *Gas) count(e *events, used uint64) {
-	switch {
-	case len(e.delivered) > 0:
-		g.Batches, g.Entries, g.Delivering = g.Batches+1, g.Entries+uint64(len(e.delivered)), g.Delivering+used
-	case len(e.queued) > 0:
-		g.Transfers, g.Sending = g.Transfers+uint64(len(e.queued)), g.Sending+used
-	}
 }
 
 // Fail adds a violation that the caller found itself.
@@ -139,14 +115,7 @@ func (c *Checker) Report(sent record.Record) *Report {
 
 func (r *replay) describe(s *side, played *scenario.Scenario, start time.Time) LedgerReport {
 	l := LedgerReport{Height: s.tip.number, Reorgs: s.reorgs, Orphans: s.orphans, Paused: s.tip.paused, PausedAt: never, PauseAfter: never}
-	l.Gas, l.Flood = s.tip.gas, r.checkFlood(s, played, start)
-	var blocks, gas uint64
-	for b := s.tip; b.parent != nil; b = b.parent {
-		if phase := played.PhaseAt(b.published.Sub(start)); phase.Deposits > 0 && phase.Burns > 0 {
-			blocks, gas = blocks+1, gas+b.gasUsed
-			l.GasPerBlock.Mean, l.GasPerBlock.Max = gas/blocks, max(l.GasPerBlock.Max, b.gasUsed)
-		}
-	}
+	l.Gas, l.BlockUse, l.Flood = s.tip.gas, s.blockUse(played, start), r.checkFlood(s, played, start)
 	if !s.pausedAt.IsZero() {
 		l.PausedAt = Seconds(s.pausedAt.Sub(start).Seconds())
 		if !r.firstForgery.IsZero() {

@@ -86,7 +86,10 @@ func (l LedgerReport) write(out *strings.Builder, name string) {
 	}
 	out.WriteString("\n")
 	if gas := l.GasPerBlock; gas.Max > 0 {
-		fmt.Fprintf(out, "%s's blocks under traffic: a mean of %d gas, and at most %d\n", name, gas.Mean, gas.Max)
+		fmt.Fprintf(out, "%s's blocks under traffic: a mean of %d gas, and at most %d; the base fee reached %d wei\n", name, gas.Mean, gas.Max, l.BaseFeeWei.Max)
+	}
+	if gas := l.StateGasPerBlock; gas.Max > 0 {
+		fmt.Fprintf(out, "%s's state gas: a mean of %d, and at most %d\n", name, gas.Mean, gas.Max)
 	}
 	if flood := l.Flood; flood != nil {
 		fmt.Fprintf(out, "%s's floods: %d of %d ended; the first delivery came after %s, and then %.0f a second\n",

@@ -49,7 +49,9 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Rotate:  {expand: signers, begin: rotate},
 }
 
-func itself(_ *scenario.Scenario, target scenario.Target) []scenario.Target { return []scenario.Target{target} }
+func itself(_ *scenario.Scenario, target scenario.Target) []scenario.Target {
+	return []scenario.Target{target}
+}
 
 func nodes(s *scenario.Scenario, target scenario.Target) []scenario.Target {
 	return slices.DeleteFunc(s.Processes(target), func(t scenario.Target) bool { return t.Kind() == scenario.Signer })

@@ -198,6 +198,7 @@ func (s Spec) settings(chain protocol.Side) bridge.Settings {
 	settings.Signers, settings.Threshold = p.Signers, uint8(len(p.Signers)/2+1)
 	settings.Admin, settings.Guardian, settings.FeeRecipient, settings.Monitors = p.Admin, p.Guardian, p.Admin, []common.Address{p.Monitor}
 	settings.Timelock, settings.Coordinators = cmp.Or(s.Timelock, timelockSeconds), p.Coordinators
+	settings.OneDeliveryPerBlock = chain == protocol.Brindle && s.Schedule.Scenario.Ledger(chain).TakesOneUpdate()
 	for lane, depth := range s.Schedule.Scenario.Ledger(chain).Confirmations {
 		settings.Confirmations[lane] = uint32(depth)
 	}

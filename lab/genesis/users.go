@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
@@ -89,6 +90,7 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 // what users are given does not meet a stale cache.
 func (u users) fingerprint() string {
 	digest := sha256.New()
+	_, _ = fmt.Fprint(digest, statedir.SystemContracts)
 	for address, account := range (users{u.chain, u.token, map[common.Address]uint64{{}: 1}, u.withCoin}).accounts() {
 		_, _ = fmt.Fprint(digest, address, account)
 	}

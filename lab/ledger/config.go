@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/lab/ledger/chain"
 	"trestle.example/trestle/lab/ledger/peer"
 	"trestle.example/trestle/lab/ledger/states"
 )
@@ -65,7 +66,7 @@ type Chain struct {
 	GasLimit  uint64           `toml:"gas_limit,omitempty"`
 	MaxTxGas  uint64           `toml:"max_tx_gas,omitempty"`
 	MaxTxKiB  uint64           `toml:"max_tx_kib,omitempty"`
-	Fork      string           `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
+	Fork      chain.Fork       `toml:"fork,omitempty"`
 }
 
 // Reorgs says how the leader reorganises the chain. Followers ignore it.
@@ -98,7 +99,7 @@ func (c *Config) Validate() error {
 	c.Chain.GasLimit = cmp.Or(c.Chain.GasLimit, DefaultGasLimit)
 	c.Chain.MaxTxGas = cmp.Or(c.Chain.MaxTxGas, DefaultMaxTxGas)
 	c.Chain.MaxTxKiB = cmp.Or(c.Chain.MaxTxKiB, DefaultMaxTxKiB)
-	c.Chain.Fork = cmp.Or(c.Chain.Fork, "prague")
+	c.Chain.Fork = cmp.Or(c.Chain.Fork, chain.Prague)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
@@ -125,7 +126,7 @@ func (c *Chain) check(p *problems) {
 		"chain.block_time is %s: it must be whole seconds, at least 1s, because block timestamps are", blockTime)
 	p.require(c.GasLimit >= params.TxGas && c.GasLimit <= params.MaxGasLimit, "chain.gas_limit %d is out of range", c.GasLimit)
 	p.require(c.MaxTxKiB <= peer.MaxBatchSize>>10, "chain.max_tx_kib is %d: it must be at most %d", c.MaxTxKiB, peer.MaxBatchSize>>10)
-	p.require(c.Fork == "prague" || c.Fork == "osaka", `chain.fork is %q: use "prague" or "osaka"`, c.Fork)
+	p.require(slices.Contains(chain.Forks, c.Fork), "chain.fork is %q: use one of %q", c.Fork, chain.Forks)
 }
 
 func (r *Reorgs) check(p *problems) {

@@ -23,7 +23,9 @@ func (n *Node) controlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, n.status()) })
 	mux.Handle("POST /lag", handle(n.setLag))
-	mux.Handle("POST /reorg", handle(n.reorg))
+	mux.Handle("POST /reorg", handle(leading(n, (*producer).reorg)))
+	mux.Handle("POST /fork", handle(leading(n, (*producer).scheduleFork)))
+	mux.Handle("POST /counterfeit", handle(leading(n, (*producer).counterfeit)))
 	mux.Handle("POST /halt", handle(n.halt))
 	mux.Handle("POST /barrier", handle(n.barrier))
 	mux.Handle("POST /catch-up", handle(n.endHaltAndCatchUp))
@@ -97,12 +99,15 @@ func (n *Node) setLag(ctx context.Context, behind time.Duration) (control.Status
 	return n.status(), nil
 }
 
-func (n *Node) reorg(ctx context.Context, request control.Reorg) (evidence control.Reorged, err error) {
-	err = n.command(ctx, func() (err error) {
-		evidence, err = n.producer.reorg(ctx, request)
-		return err
-	})
-	return evidence, err
+// leading has the leader's producer carry out a request between two blocks.
+func leading[Request, Reply any](n *Node, act func(*producer, context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (reply Reply, err error) {
+		err = n.command(ctx, func() (err error) {
+			reply, err = act(n.producer, ctx, request)
+			return err
+		})
+		return reply, err
+	}
 }
 
 func (n *Node) halt(ctx context.Context, halted bool) (control.Status, error) {

@@ -143,7 +143,7 @@ func (n *Node) bind() (ports listeners, err error) {
 func (n *Node) openReplica() error {
 	c, err := chain.Open(chain.Config{
 		DataDir: n.cfg.DataDir, GenesisDir: n.cfg.GenesisDir, CacheMiB: n.cfg.CacheMiB,
-		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, Osaka: n.cfg.Chain.Fork == "osaka",
+		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, Fork: n.cfg.Chain.Fork,
 		MaxTxBytes: n.cfg.Chain.MaxTxKiB << 10, MaxTxGas: n.cfg.Chain.MaxTxGas, MaxCallGas: max(n.cfg.Chain.MaxTxGas, DefaultMaxTxGas),
 	})
 	if err != nil {

@@ -134,7 +134,8 @@ func (p *producer) useSlot(ctx context.Context) error {
 		return err
 	}
 	p.log.Info("built", "number", block.Number(), "txs", len(block.Transactions()), "took", time.Since(start).Round(time.Millisecond))
-	e := &entry.Entry{Seq: cursor.Seq + 1, Blocks: []*types.Block{block}, CatchUp: cursor.CatchUp && p.missedSlotAfter(block.Header())}
+	e := &entry.Entry{Seq: cursor.Seq + 1, Blocks: []*types.Block{block}, Gas: []entry.Gas{draft.Gas()}}
+	e.CatchUp = cursor.CatchUp && p.missedSlotAfter(block.Header())
 	if err := p.propose(e, draft); err != nil {
 		return err
 	}

@@ -74,11 +74,11 @@ func (p *producer) reorg(ctx context.Context, request control.Reorg) (evidence c
 	}
 	for i, stamp := range stamps {
 		share := returning[i*len(returning)/len(stamps) : (i+1)*len(returning)/len(stamps)]
-		block, err := p.rebuild(parent, stamp, e.Seq, share)
+		block, err := p.rebuild(e, parent, stamp, share)
 		if err != nil {
 			return evidence, err
 		}
-		parent, e.Blocks = block.Header(), append(e.Blocks, block)
+		parent = block.Header()
 		evidence.Added = append(evidence.Added, headOf(parent))
 		evidence.Returned += len(block.Transactions())
 	}
@@ -103,9 +103,9 @@ func branchTimes(orphans []*types.Block, length int) (stamps []uint64) {
 	return stamps
 }
 
-// rebuild stores the block at once, since the next one builds on it. Nobody can ask for it yet.
-func (p *producer) rebuild(parent *types.Header, timestamp, seq uint64, txs []*types.Transaction) (*types.Block, error) {
-	draft, err := p.replica.Draft(parent, timestamp, seq)
+// rebuild adds a block to the entry. It stores the block at once, since the next one builds on it. Nobody can ask for it yet.
+func (p *producer) rebuild(e *entry.Entry, parent *types.Header, timestamp uint64, txs []*types.Transaction) (*types.Block, error) {
+	draft, err := p.replica.Draft(parent, timestamp, e.Seq)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +114,7 @@ func (p *producer) rebuild(parent *types.Header, timestamp, seq uint64, txs []*t
 	if err != nil {
 		return nil, err
 	}
+	e.Blocks, e.Gas = append(e.Blocks, block), append(e.Gas, draft.Gas())
 	return block, draft.Store()
 }
 

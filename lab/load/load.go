@@ -71,7 +71,7 @@ func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
 				direct = append(direct, t)
 			}
 		}
-		g.streams[chain] = &stream{newWallet(chain), nodes, newTracker(direct)}
+		g.streams[chain] = &stream{newWallet(schedule.Scenario, chain), nodes, newTracker(direct)}
 	}
 	return g, nil
 }

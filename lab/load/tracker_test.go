@@ -26,7 +26,7 @@ func newBench(t *testing.T, transfers int) bench {
 	for i := range transfers {
 		schedule = append(schedule, scenario.Transfer{At: time.Duration(i+1) * time.Second, Nonce: uint64(i), Amount: scenario.Unit})
 	}
-	return bench{t, newTracker(schedule), newWallet(protocol.Brindle)}
+	return bench{t, newTracker(schedule), newWallet(scenario.Default(), protocol.Brindle)}
 }
 
 // send checks that the orders are for these nonces, and has a node answer them all with err.
@@ -147,7 +147,7 @@ func TestADropDuringARequestIsNotForgotten(t *testing.T) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	w := newWallet(protocol.Ashgrove)
+	w := newWallet(scenario.Default(), protocol.Ashgrove)
 	for user := scenario.User(0); b.Loop(); user++ {
 		w.sign(order{transaction: transaction{transfers: []scenario.Transfer{{Sender: user, Amount: scenario.Unit}}}})
 	}

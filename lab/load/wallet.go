@@ -71,14 +71,15 @@ func (tx transaction) batch() (batch bindings.Batch) {
 
 // wallet signs for every user on one ledger.
 type wallet struct {
-	chain  protocol.Side
-	signer types.Signer
-	bridge common.Address
+	chain    protocol.Side
+	signer   types.Signer
+	bridge   common.Address
+	extraGas uint64
 }
 
-func newWallet(chain protocol.Side) wallet {
+func newWallet(s *scenario.Scenario, chain protocol.Side) wallet {
 	end := genesis.Deployment.End(chain)
-	return wallet{chain, types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID)), end.Bridge}
+	return wallet{chain, types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID)), end.Bridge, s.Ledger(chain).ExtraGas()}
 }
 
 func (w wallet) calldata(tx transaction) []byte {
@@ -103,9 +104,9 @@ func (w wallet) sign(o order) (hash common.Hash, raw []byte) {
 	switch {
 	case first.Batched:
 		unsigned.To, unsigned.Data = &w.bridge, w.calldata(o.transaction)
-		unsigned.Gas = uint64(scenario.BatchGas + len(o.transfers)*scenario.BatchedGas - o.filler)
+		unsigned.Gas = uint64(scenario.BatchGas+len(o.transfers)*scenario.BatchedGas-o.filler) + w.extraGas
 	case o.filler == 0:
-		unsigned.To, unsigned.Data, unsigned.Gas = &w.bridge, w.calldata(o.transaction), scenario.TransferGas
+		unsigned.To, unsigned.Data, unsigned.Gas = &w.bridge, w.calldata(o.transaction), scenario.TransferGas+w.extraGas
 	default:
 		unsigned.To, unsigned.Gas = &first.From, params.TxGas+uint64(o.filler)
 	}

@@ -108,7 +108,7 @@ func (w *wiring) nodeConfig(m Member) any {
 		},
 	}
 	config.Chain.GasLimit, config.Chain.MaxTxGas = w.GasLimits(m.Chain)
-	config.Chain.MaxTxKiB = rules.MaxTxKiB
+	config.Chain.MaxTxKiB, config.Chain.Fork = rules.MaxTxKiB, w.fork(m.Chain)
 	if m.Role == Validator {
 		config.Listen.Peer, config.Listen.Raft = w.listen(m, PeerPort), w.listen(m, RaftPort)
 	}
@@ -133,6 +133,9 @@ func (p *Plan) GasLimits(chain protocol.Side) (block, tx uint64) {
 		block, tx = max(block, flood.Of(f).Gas()+ledger.DefaultGasLimit/2), max(tx, flood.Of(f).Gas())
 	}
 	rules := p.Scenario.Ledger(chain)
+	if rules.Fork == scenario.Amsterdam {
+		tx = scenario.EthereumTxGas
+	}
 	block = cmp.Or(rules.GasLimit, block)
 	return block, min(cmp.Or(rules.MaxTxGas, tx), block)
 }

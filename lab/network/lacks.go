@@ -32,8 +32,6 @@ func checkFeatures(s *scenario.Scenario) error {
 	need(expects(func(e scenario.Expect) bool { return e.FillerLoss != nil }), "expect.filler_loss", "fast fills")
 
 	// The lab's own gaps.
-	need(s.Ashgrove.Fork == scenario.Amsterdam || s.Brindle.Fork == scenario.Amsterdam, "fork", "Amsterdam in the lab")
-	need(!s.Brindle.TakesOneUpdate(), "brindle.one_update", "that setting in the lab")
 	need(len(s.Destinations) > 0, "[[destination]]", "routes in the lab")
 	need(s.Expect.Route != nil, "[expect.route]", "routes in the lab")
 	need(s.Gateway.Replicas != 0, "gateway.replicas", "that setting in the lab")

@@ -60,6 +60,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		generator.Run(ctx, start)
 		return nil
 	})
+	tasks.Go(func() error { return r.plan.ScheduleForks(ctx, start) })
 	var crashes []supervisor.Crash
 	tasks.Go(func() error {
 		crashes = r.watch(ctx, judge, generator, start)

@@ -23,6 +23,17 @@ const (
 	BatchedGas  = 2_500
 )
 
+// AmsterdamGas is added to either on a ledger that has or will have Amsterdam's prices, where a new storage slot costs about 100,000.
+const AmsterdamGas = 750_000
+
+// ExtraGas is what the ledger's rules add to the gas of each user's transaction.
+func (l ChainSettings) ExtraGas() uint64 {
+	if l.Fork == Amsterdam {
+		return AmsterdamGas
+	}
+	return 0
+}
+
 // LaneOf returns the lane that carries an amount in base units.
 func LaneOf(amount uint64) int {
 	return slices.IndexFunc(LaneLimits[:], func(limit uint64) bool { return amount <= limit*Unit })
@@ -34,7 +45,7 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 	most := uint64(largestBatch)
 	for _, gas := range []uint64{s.Ledger(chain).GasLimit, s.Ledger(chain).MaxTxGas} {
 		if gas > 0 {
-			most = min(most, (gas-BatchGas)/BatchedGas)
+			most = min(most, (gas-BatchGas-s.Ledger(chain).ExtraGas())/BatchedGas)
 		}
 	}
 	type transaction struct {

@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -22,9 +23,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/ledger/states"
 )
@@ -40,7 +41,7 @@ type Config struct {
 	MaxTxGas   uint64
 	MaxTxBytes uint64
 	MaxCallGas uint64 // of eth_call and eth_estimateGas
-	Osaka      bool
+	Fork       Fork
 	CacheMiB   int
 }
 
@@ -59,6 +60,8 @@ type Chain struct {
 	reorg     sync.RWMutex // held for writing while the head moves to another branch
 	stop      context.CancelFunc
 	tasks     sync.WaitGroup
+
+	counterfeits atomic.Pointer[[]entry.Counterfeit]
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -86,7 +89,7 @@ func Open(cfg Config) (*Chain, error) {
 		cfg: cfg, rpc: rpc.NewServer(), logs: newLogSearch(backend), stop: stop,
 	}
 	c.states, err = states.Open(blocks.TrieDB(), blocks.CodeDB())
-	if err := errors.Join(err, stopStateHistory(blocks.TrieDB()), c.Serve(c.rpc)); err != nil {
+	if err := errors.Join(err, stopStateHistory(blocks.TrieDB()), c.loadCounterfeits(), c.Serve(c.rpc)); err != nil {
 		return nil, errors.Join(corrupt(cfg.DataDir, err), c.Close())
 	}
 	c.tasks.Go(func() { c.guardOrphans(ctx) })
@@ -111,35 +114,6 @@ func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error
 		return nil, err
 	}
 	return backend, stack.Start()
-}
-
-func (cfg Config) rules() *params.ChainConfig {
-	zero, always := new(big.Int), new(uint64)
-	rules := &params.ChainConfig{
-		ChainID:        new(big.Int).SetUint64(cfg.ChainID),
-		HomesteadBlock: zero, EIP150Block: zero, EIP155Block: zero, EIP158Block: zero,
-		ByzantiumBlock: zero, ConstantinopleBlock: zero, PetersburgBlock: zero, IstanbulBlock: zero,
-		MuirGlacierBlock: zero, BerlinBlock: zero, LondonBlock: zero, TerminalTotalDifficulty: zero,
-		ShanghaiTime: always, CancunTime: always, PragueTime: always,
-		BlobScheduleConfig: params.AllDevChainProtocolChanges.BlobScheduleConfig,
-	}
-	if cfg.Osaka {
-		rules.OsakaTime = always
-	}
-	return rules
-}
-
-// genesis commits to all the rules, so that nodes which agree on block 0 agree on them too.
-func (cfg Config) genesis(root common.Hash) *types.Block {
-	block := (&core.Genesis{
-		Config:    cfg.rules(),
-		GasLimit:  cfg.GasLimit,
-		Nonce:     cfg.ChainID,
-		ExtraData: fmt.Appendf(nil, "osaka=%t", cfg.Osaka),
-	}).ToBlock()
-	header := block.Header()
-	header.Root = root
-	return block.WithSeal(header)
 }
 
 // geth departs from go-ethereum's defaults for the reasons in journal/ledger-storage.md and ledger-states.md.

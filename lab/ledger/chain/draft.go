@@ -17,9 +17,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/txpool/txorder"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/types/bal"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
+
+	"trestle.example/trestle/lab/ledger/entry"
 )
 
 // maxBodySize leaves room for the header under the protocol's limit on a block.
@@ -45,6 +48,7 @@ type Draft struct {
 	meter    *meter
 	evm      *vm.EVM
 	gas      *core.GasPool
+	accesses *bal.ConstructionBlockAccessList // stays empty before Amsterdam
 	size     uint64
 	txs      []*types.Transaction
 	receipts []*types.Receipt
@@ -66,6 +70,9 @@ func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, err
 		ExcessBlobGas:    new(uint64),
 		ParentBeaconRoot: new(common.Hash),
 	}
+	if c.isAmsterdam(header) {
+		header.SlotNumber = new(timestamp) // A slot is a second long, since a block may have any timestamp.
+	}
 	c.executing.Lock()
 	world, err := c.states.Build(parent.Root)
 	if err != nil {
@@ -73,12 +80,17 @@ func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, err
 		return nil, fmt.Errorf("open the state of block %d: %w", parent.Number, err)
 	}
 	world.StartPrefetcher("draft", nil)
+	for _, counterfeit := range c.counterfeitsIn(header.Number.Uint64()) {
+		forge(world, counterfeit)
+		world.Finalise(rules.Rules(header.Number, true, header.Time))
+	}
 	meter := &meter{StateDB: world, left: math.MaxUint64}
 	evm := vm.NewEVM(core.NewEVMBlockContext(header, c.blocks, &header.Coinbase), meter, rules, vm.Config{})
 	meter.watch(evm)
 	evm.SetJumpDestCache(c.blocks.JumpDestCache())
-	core.PreExecution(context.Background(), header.ParentBeaconRoot, parent, rules, evm, header.Number, header.Time)
-	return &Draft{chain: c, parent: parent, header: header, world: world, meter: meter, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
+	accesses := bal.NewConstructionBlockAccessList()
+	accesses.Merge(core.PreExecution(context.Background(), header.ParentBeaconRoot, parent, rules, evm, header.Number, header.Time))
+	return &Draft{chain: c, parent: parent, header: header, world: world, meter: meter, evm: evm, gas: core.NewGasPool(header.GasLimit), accesses: accesses}, nil
 }
 
 // add executes a transaction, or leaves the draft as it was and says why it cannot go in.
@@ -108,16 +120,19 @@ func (d *Draft) apply(tx *types.Transaction, message *core.Message) (receipt *ty
 		d.evm.Config.Tracer = &tracing.Hooks{OnOpcodeV2: d.meter.onInstruction}
 		defer func() { d.evm.Config.Tracer = nil }()
 	}
+	var accesses *bal.ConstructionBlockAccessList
 	err = d.meter.run(max(tx.Gas(), minWork), func() (err error) {
-		receipt, _, err = core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.world,
+		receipt, accesses, err = core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.world,
 			d.header.Number, common.Hash{}, d.header.Time, tx, d.evm)
 		return err
 	})
 	if err != nil {
 		d.world.RevertToSnapshot(world)
 		d.gas.Set(gas)
+		return nil, err
 	}
-	return receipt, err
+	d.accesses.Merge(accesses)
+	return receipt, nil
 }
 
 // fail executes a transaction as one that runs out of gas at once: it uses its nonce, and pays for all its gas.
@@ -184,19 +199,29 @@ func (d *Draft) Seal() (*types.Block, error) {
 	}
 	blocks := d.chain.blocks
 	body := &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}
-	requests, _, err := core.PostExecution(context.Background(), blocks.Config(), d.header.Number, d.header.Time,
+	requests, accesses, err := core.PostExecution(context.Background(), blocks.Config(), d.header.Number, d.header.Time,
 		logs, body.Withdrawals, d.evm, uint32(len(d.txs)+1))
 	if err != nil {
 		return nil, err
 	}
+	d.accesses.Merge(accesses)
 	requestsHash := types.CalcRequestsHash(requests)
 	d.header.RequestsHash, d.header.GasUsed = &requestsHash, d.gas.Used()
 	blocks.Engine().Finalize(blocks, d.header, d.world, body)
-	d.block = core.AssembleBlock(blocks, d.header, d.world, body, d.receipts, nil)
+	// Only the hash of the access list is kept, because every node executes the block in order and so makes the list anew.
+	d.block = core.AssembleBlock(blocks, d.header, d.world, body, d.receipts, d.accesses).WithAccessListUnsafe(nil)
 	if err := d.world.Error(); err != nil {
 		return nil, fmt.Errorf("read state for block %d: %w", d.header.Number, err)
 	}
 	return d.block, nil
+}
+
+// Gas is what the block has used so far.
+func (d *Draft) Gas() entry.Gas {
+	if !d.chain.isAmsterdam(d.header) {
+		return entry.Gas{Execution: d.gas.Used()}
+	}
+	return entry.Gas{Execution: d.gas.CumulativeExecution(), State: d.gas.CumulativeState()}
 }
 
 // Store writes the sealed block and its state, as Import would have.

@@ -59,7 +59,7 @@ func (c *Chain) execute(parent *types.Header, block *types.Block) error {
 	if err := c.blocks.Engine().VerifyHeader(c.blocks, block.Header()); err != nil {
 		return err
 	}
-	if len(block.Extra()) > saltSize {
+	if len(block.Extra()) > saltSize || len(c.counterfeitsIn(block.NumberU64())) > 0 {
 		return c.redraft(parent, block)
 	}
 	c.executing.Lock()
@@ -96,7 +96,7 @@ func (c *Chain) store(block *types.Block, receipts types.Receipts, world *state.
 	return batch.Write()
 }
 
-// redraft checks and stores a block in which a transaction ran out of work, of which go-ethereum knows nothing.
+// redraft checks and stores a block that counterfeits, or in which a transaction ran out of work. go-ethereum knows of neither.
 func (c *Chain) redraft(parent *types.Header, block *types.Block) error {
 	draft, err := c.Draft(parent, block.Time(), binary.BigEndian.Uint64(block.Extra()))
 	if err != nil {

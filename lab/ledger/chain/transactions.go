@@ -18,7 +18,8 @@ func (c *Chain) Check(tx *types.Transaction) error {
 	if !tx.Protected() {
 		return errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
 	}
-	if tx.Gas() > c.cfg.MaxTxGas && tx.Gas() <= c.Head().GasLimit {
+	// Under Amsterdam the limit is on execution gas, and a transaction may bring more to pay for new state.
+	if tx.Gas() > c.cfg.MaxTxGas && tx.Gas() <= c.Head().GasLimit && !c.isAmsterdam(c.Head()) {
 		return fmt.Errorf("%w (cap: %d, tx: %d)", core.ErrGasLimitTooHigh, c.cfg.MaxTxGas, tx.Gas())
 	}
 	return txpool.ValidateTransaction(tx, c.Head(), c.signer, &txpool.ValidationOptions{

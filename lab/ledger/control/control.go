@@ -16,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/peer"
 )
 
@@ -68,6 +69,9 @@ type Reorged struct {
 	Returned int           `json:"returned"` // transactions in the new blocks
 	Waiting  int           `json:"waiting"`  // back in the pool, behind a dropped nonce
 }
+
+// Counterfeit asks for tokens that no transaction made.
+type Counterfeit = entry.Counterfeit
 
 // Node is one node's control port.
 type Node struct {
@@ -127,6 +131,18 @@ func (l Ledger) findLeader(ctx context.Context) (index int, status Status, found
 func (l Ledger) Reorg(ctx context.Context, reorg Reorg) (Reorged, error) {
 	reorg.Key = cmp.Or(reorg.Key, rand.Text())
 	return command[Reorged](ctx, l, "/reorg", reorg)
+}
+
+// ScheduleFork has Amsterdam begin at a Unix time, or with the next block if that has passed. It returns the time
+// that holds, which the first call sets.
+func (l Ledger) ScheduleFork(ctx context.Context, timestamp uint64) (uint64, error) {
+	return command[uint64](ctx, l, "/fork", timestamp)
+}
+
+// Counterfeit returns the number of the block that creates the tokens, which is the next.
+func (l Ledger) Counterfeit(ctx context.Context, counterfeit Counterfeit) (uint64, error) {
+	counterfeit.Key = cmp.Or(counterfeit.Key, rand.Text())
+	return command[uint64](ctx, l, "/counterfeit", counterfeit)
 }
 
 // Halt stops the making of blocks, or resumes it. A halt outlasts restarts and changes of leader.

@@ -34,17 +34,20 @@ type Publication struct {
 	Seq uint64
 	// At is when the entry was committed and first let out to other nodes, by that validator's clock.
 	At time.Time
-	// Blocks is one block, or the new branch of a reorg, oldest first, or none at either end of a halt.
+	// Blocks is one block, or the new branch of a reorg, oldest first, or none for any other entry.
 	Blocks   []Block
 	Replaced int           // how many blocks they orphan
 	Dropped  []common.Hash // orphaned transactions that will never return
 	Halted   bool
+	// Counterfeit is announced before the block that carries it out. Every later block with that number does so.
+	Counterfeit *Counterfeit
 }
 
 // Block is a block with its receipts, which match its header.
 type Block struct {
 	*types.Block
 	Receipts types.Receipts
+	Gas      entry.Gas
 }
 
 // Follow visits everything that the ledger has published and will publish, orphans included, in order and
@@ -88,14 +91,17 @@ func (l Ledger) complete(ctx context.Context, record entry.Record) (Publication,
 	}
 	p := Publication{
 		Seq: e.Seq, At: time.Unix(0, int64(record.PublishedNs)),
-		Replaced: int(e.Replaced), Dropped: e.Dropped, Halted: e.Halted,
+		Replaced: int(e.Replaced), Dropped: e.Dropped, Halted: e.Halted, Counterfeit: e.Counterfeit,
 	}
-	for _, block := range e.Blocks {
+	for i, block := range e.Blocks {
 		receipts, err := l.receipts(ctx, e.Seq, block)
 		if err != nil {
 			return p, err
 		}
-		p.Blocks = append(p.Blocks, Block{block, receipts})
+		p.Blocks = append(p.Blocks, Block{Block: block, Receipts: receipts})
+		if i < len(e.Gas) {
+			p.Blocks[i].Gas = e.Gas[i]
+		}
 	}
 	return p, nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
-// Entry is one block, a reorg, or, with no blocks, the start or end of a halt.
+// Entry is one block, a reorg, or, with no blocks, the start or end of a halt, the time of a fork, or a counterfeit.
 type Entry struct {
 	Seq      uint64         // counts from 1
 	Blocks   []*types.Block // oldest first
@@ -20,6 +20,24 @@ type Entry struct {
 	// Key is the idempotency key of the command that made the entry, if any, and Reply is what the command answered.
 	Key   string `rlp:"optional"`
 	Reply []byte `rlp:"optional"`
+
+	Gas         []Gas        `rlp:"optional"` // of each block
+	ForkTime    uint64       `rlp:"optional"` // the timestamp from which blocks have Amsterdam's rules
+	Counterfeit *Counterfeit `rlp:"optional,nil"`
+}
+
+// Gas is what a block used. Before Amsterdam all gas is for execution. From then on, its header has the larger of the two.
+type Gas struct{ Execution, State uint64 }
+
+// Counterfeit gives a holder tokens that no transaction made, at the start of a block.
+type Counterfeit struct {
+	Token  common.Address `json:"token"`
+	Holder common.Address `json:"holder"`
+	// Slots are where the token keeps the holder's balance and its total supply. Each grows by Amount.
+	Slots  [2]common.Hash `json:"slots"`
+	Amount uint64         `json:"amount"`
+	Key    string         `json:"key"` // an idempotency key
+	Block  uint64         `json:"-"`   // its number, which the leader sets
 }
 
 // Record is an entry as it is stored and streamed. It is decoded only by a node that lacks it.

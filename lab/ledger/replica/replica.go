@@ -263,6 +263,16 @@ func (r *Replica) apply(e *entry.Entry, publishedNs uint64) error {
 			return fmt.Errorf("entry %d: %w", e.Seq, err)
 		}
 	}
+	if e.ForkTime != 0 {
+		if err := r.ScheduleFork(e.ForkTime); err != nil {
+			return err
+		}
+	}
+	if e.Counterfeit != nil {
+		if err := r.AddCounterfeit(*e.Counterfeit); err != nil {
+			return err
+		}
+	}
 	if e.Key != "" {
 		if err := r.DB().Put(replyKey(e.Key), e.Reply); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 
 func gethRoot(alloc types.GenesisAlloc) common.Hash {
 	alloc = maps.Clone(alloc)
-	maps.Copy(alloc, systemContracts)
+	maps.Copy(alloc, SystemContracts)
 	return (&core.Genesis{Config: params.AllDevChainProtocolChanges, Alloc: alloc}).ToBlock().Root()
 }
 

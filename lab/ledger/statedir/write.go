@@ -24,12 +24,14 @@ import (
 	"trestle.example/trestle/lab/ledger/states"
 )
 
-// systemContracts are what Prague's rules call in every block.
-var systemContracts = types.GenesisAlloc{
+// SystemContracts are what the rules, up to Amsterdam's, call in every block.
+var SystemContracts = types.GenesisAlloc{
 	params.BeaconRootsAddress:        {Nonce: 1, Code: params.BeaconRootsCode},
 	params.HistoryStorageAddress:     {Nonce: 1, Code: params.HistoryStorageCode},
 	params.WithdrawalQueueAddress:    {Nonce: 1, Code: params.WithdrawalQueueCode},
 	params.ConsolidationQueueAddress: {Nonce: 1, Code: params.ConsolidationQueueCode},
+	params.BuilderDepositAddress:     {Nonce: 1, Code: params.BuilderDepositCode},
+	params.BuilderExitAddress:        {Nonce: 1, Code: params.BuilderExitCode},
 }
 
 // Write creates the folder dir from accounts, which come in any order and once each, and returns the
@@ -37,7 +39,7 @@ var systemContracts = types.GenesisAlloc{
 func Write(dir string, accounts iter.Seq2[common.Address, types.Account]) (common.Hash, error) {
 	return create("", dir, func(db ethdb.Database) (common.Hash, error) {
 		b := builder{batch: db.NewBatch()}
-		for address, account := range systemContracts {
+		for address, account := range SystemContracts {
 			if err := b.add(address, account); err != nil {
 				return common.Hash{}, err
 			}
