@@ -34,7 +34,7 @@ func BenchmarkPeak(b *testing.B) {
 		empty := liveHeap()
 		c := w.checker()
 		observed := liveHeap()
-		r := newReplay(c.ledgers, nil, w.now)
+		r := newReplay(c[0].ledgers, nil, w.now)
 		r.run()
 		b.ReportMetric((observed-empty)/transfers, "kept-B/transfer")
 		b.ReportMetric((liveHeap()-observed)/transfers, "replay-B/transfer")

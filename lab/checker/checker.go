@@ -1,5 +1,5 @@
 // Package checker judges a run from the outside. Its evidence is the load's record
-// and all that either ledger published, on any branch. It shares no logic with the
+// and all that any ledger published, on any branch. It shares no logic with the
 // bridge, knows a transfer by its transaction, and believes a credit only when
 // the token logged it.
 //
@@ -13,24 +13,27 @@
 // A transfer that was asked of the gateway is known by its request. till.go matches the ledgers' payments to requests,
 // payments.go follows each request to its end, and statement.go checks what the gateway said of it.
 //
+// Each route has a Checker of its own. routes.go joins them, and broken.go says what a broken route still promises.
+//
 // Only collect.go touches the network.
 package checker
 
 import (
 	"fmt"
-	"maps"
 	"math/big"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
-// Setup is what was deployed.
+// Setup is what was deployed for one route.
 type Setup struct {
 	Contracts [2]Contracts
 	Caps      [2]Caps // of each ledger's inbox
@@ -61,7 +64,7 @@ type Block struct {
 	Booked *big.Int
 }
 
-// Checker gathers the history of one run. It is safe for concurrent use.
+// Checker gathers the history of one route. It is safe for concurrent use.
 type Checker struct {
 	schedule *scenario.Schedule
 
@@ -73,7 +76,10 @@ type Checker struct {
 // blockTree is every block that one ledger has published.
 type blockTree struct {
 	chain          protocol.Side
+	name           string
 	contracts      Contracts
+	foreign        map[common.Address]bool // the Vaults and Escrows of the other routes
+	treasury       common.Address
 	confirmations  []uint64
 	takesOneUpdate bool
 	opening        map[common.Address]uint64
@@ -81,18 +87,15 @@ type blockTree struct {
 	refusable map[common.Address]bool
 	dropped   map[common.Hash]bool
 
+	counterfeits []control.Counterfeit
+
 	genesis *block
 	blocks  []*block // in the order of publication, so the last is the head
 	byHash  map[common.Hash]*block
 }
 
-// New makes a checker for a network whose genesis came from the schedule.
-func New(schedule *scenario.Schedule, setup Setup) *Checker {
-	openings := [2]scenario.Opening{schedule.Opening(protocol.Ashgrove), schedule.Opening(protocol.Brindle)}
+func newChecker(schedule *scenario.Schedule, setup Setup, openings [2]scenario.Opening) *Checker {
 	supply := openings[protocol.Brindle].Supply
-	openings[protocol.Ashgrove].Balances[setup.Contracts[protocol.Ashgrove].Custodian] = supply
-	maps.Copy(openings[protocol.Ashgrove].Balances, setup.Wallets)
-
 	deadEnds := []common.Address{{}}
 	for _, at := range setup.Contracts {
 		deadEnds = append(deadEnds, at.End, at.Custodian, at.Token)
@@ -102,6 +105,9 @@ func New(schedule *scenario.Schedule, setup Setup) *Checker {
 	for _, chain := range protocol.Sides {
 		l := &blockTree{
 			chain:          chain,
+			name:           schedule.Scenario.LedgerName(chain),
+			foreign:        map[common.Address]bool{},
+			treasury:       schedule.Scenario.TreasuryUser().Address(),
 			contracts:      setup.Contracts[chain],
 			confirmations:  schedule.Scenario.Ledger(chain).Confirmations,
 			takesOneUpdate: chain == protocol.Brindle && schedule.Scenario.Ledger(chain).TakesOneUpdate(),
@@ -111,7 +117,7 @@ func New(schedule *scenario.Schedule, setup Setup) *Checker {
 			byHash:         map[common.Hash]*block{},
 			genesis:        &block{tally: tally{holding: int64(supply), booked: int64(supply), caps: setup.Caps[chain]}},
 		}
-		for _, refused := range append(openings[chain].Refused, deadEnds...) {
+		for _, refused := range slices.Concat(openings[chain].Refused, deadEnds) {
 			l.refusable[refused] = true
 		}
 		c.ledgers[chain] = l
@@ -129,7 +135,7 @@ func (c *Checker) Observe(chain protocol.Side, blocks ...Block) error {
 	}
 	for _, b := range blocks {
 		if err := c.ledgers[chain].add(b); err != nil {
-			return fmt.Errorf("%s block %d: %w", chain, b.Header.Number, err)
+			return fmt.Errorf("%s block %d: %w", c.ledgers[chain].name, b.Header.Number, err)
 		}
 	}
 	return nil

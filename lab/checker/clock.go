@@ -89,11 +89,11 @@ type sample struct {
 }
 
 // samples times every transfer that is final on the surviving branch. A deposit
-// that was skipped, or is bound to be, is timed apart, to its refund. Floods are left out.
+// that was skipped, or is bound to be, is timed apart, to its refund. Floods and counterfeits are left out.
 func (r *replay) samples(s *side, start time.Time) (direct, refunded []sample) {
 	for lane, outbox := range s.outbox {
 		for _, t := range outbox {
-			if t.final == nil || t.entry.kind == refund || t.entry.isFlood() {
+			if t.final == nil || t.entry.kind == refund || t.entry.isFlood() || s.isCounterfeited(t.entry) {
 				continue
 			}
 			first, isRefund := t.first, t.entry.kind == deposit && r.other(s).refusable[t.entry.recipient]

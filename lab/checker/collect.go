@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/ethclient"
+	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/protocol"
@@ -24,34 +25,46 @@ type Source struct {
 }
 
 // Collect observes every block that a ledger has published or will, until ctx
-// ends. It shows each publication to also, so that the load sees the same branch.
-func (c *Checker) Collect(ctx context.Context, chain protocol.Side, source Source, also func(protocol.Side, control.Publication)) error {
+// ends. It is called on the routes that share that ledger. It shows each publication to also, so that the load sees the same branch.
+func (all Routes) Collect(ctx context.Context, chain protocol.Side, source Source, also func(protocol.Side, control.Publication)) error {
+	name := all[0].ledgers[chain].name
 	var nodes []*ethclient.Client
 	for _, url := range source.URLs {
 		node, err := ethclient.DialContext(ctx, url)
 		if err != nil {
-			return fmt.Errorf("collect %s: %w", chain, err)
+			return fmt.Errorf("collect %s: %w", name, err)
 		}
 		defer node.Close()
 		nodes = append(nodes, node)
 	}
 	err := source.Feed.Follow(ctx, func(p control.Publication) error {
 		also(chain, p)
-		blocks := make([]Block, len(p.Blocks))
-		for i, b := range p.Blocks {
-			blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At, ExecutionGas: b.Gas.Execution, StateGas: b.Gas.State}
+		var observing errgroup.Group
+		for _, c := range all {
+			observing.Go(func() error { return c.observePublication(ctx, chain, nodes, p) })
 		}
-		if len(blocks) > 0 {
-			head := &blocks[len(blocks)-1]
-			head.Dropped = p.Dropped
-			head.Holding, head.Booked = c.ledgers[chain].readBooks(ctx, nodes, head.Header.Hash())
-		}
-		return c.Observe(chain, blocks...)
+		return observing.Wait()
 	})
 	if ctx.Err() != nil {
 		return nil
 	}
-	return fmt.Errorf("collect %s: %w", chain, err)
+	return fmt.Errorf("collect %s: %w", name, err)
+}
+
+func (c *Checker) observePublication(ctx context.Context, chain protocol.Side, nodes []*ethclient.Client, p control.Publication) error {
+	if p.Counterfeit != nil {
+		c.ObserveCounterfeit(*p.Counterfeit)
+	}
+	blocks := make([]Block, len(p.Blocks))
+	for i, b := range p.Blocks {
+		blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At, ExecutionGas: b.Gas.Execution, StateGas: b.Gas.State}
+	}
+	if len(blocks) > 0 {
+		head := &blocks[len(blocks)-1]
+		head.Dropped = p.Dropped
+		head.Holding, head.Booked = c.ledgers[chain].readBooks(ctx, nodes, head.Header.Hash())
+	}
+	return c.Observe(chain, blocks...)
 }
 
 func (l *blockTree) readBooks(ctx context.Context, nodes []*ethclient.Client, block common.Hash) (holding, booked *big.Int) {

@@ -70,7 +70,7 @@ func (r *replay) applyDebts(s *side, b *block) {
 		l := s.lines[d.creditor]
 		if kind, objection := l.objection(d); objection != "" {
 			r.report(kind, b.published, fmt.Sprintf("%s block %d: a debt of %s to %s, at position %s, %s",
-				s.chain, b.number, dollars(d.amount), d.creditor, dollars(d.position), objection), d.tx)
+				s.name, b.number, dollars(d.amount), d.creditor, dollars(d.position), objection), d.tx)
 		}
 		if d.change == added {
 			l.length += d.amount

@@ -37,21 +37,24 @@ func namesOfEvents(contracts ...abi.ABI) map[common.Hash]string {
 
 // events is what one transaction's logs say.
 type events struct {
-	tx        *common.Hash
-	atVault   bool
-	moves     []move
-	queued    []entry
-	delivered []delivery
-	payments  []payment
-	tables    map[common.Hash][]byte // of recipients, by their true hashes
-	outcomes  map[place]outcome      // of the skipped and parked entries, until their Delivered log
-	parked    map[place]debt
-	debts     []debt
-	refused   []common.Address
-	paused    *bool
-	caps      *Caps
-	booked    *int64         // by the admin
-	repaired  *[lanes]uint64 // the new cursors
+	tx       *common.Hash
+	atVault  bool
+	treasury common.Address
+	// hasForeignLog says that another route's Vault or Escrow took part.
+	hasForeignLog bool
+	moves         []move
+	queued        []entry
+	delivered     []delivery
+	payments      []payment
+	tables        map[common.Hash][]byte // of recipients, by their true hashes
+	outcomes      map[place]outcome      // of the skipped and parked entries, until their Delivered log
+	parked        map[place]debt
+	debts         []debt
+	refused       []common.Address
+	paused        *bool
+	caps          *Caps
+	booked        *int64         // by the admin
+	repaired      *[lanes]uint64 // the new cursors
 	// objections say where the logs contradict their format, or one another.
 	objections []string
 }
@@ -62,13 +65,14 @@ func (e *events) object(format string, args ...any) {
 
 func (l *blockTree) decode(receipt *types.Receipt) (*events, error) {
 	e := &events{
-		tx: new(receipt.TxHash), atVault: l.chain == protocol.Ashgrove,
+		tx: new(receipt.TxHash), atVault: l.chain == protocol.Ashgrove, treasury: l.treasury,
 		tables: map[common.Hash][]byte{}, outcomes: map[place]outcome{}, parked: map[place]debt{},
 	}
 	// Brindle's token is its custodian too.
 	contracts := [...]common.Address{l.contracts.Token, l.contracts.End, l.contracts.Custodian, l.contracts.Inbox}
 	decoders := [...]func(string, *types.Log) error{e.addTokenEvent, e.addEndEvent, e.addCustodianEvent, e.addInboxEvent}
 	for _, log := range receipt.Logs {
+		e.hasForeignLog = e.hasForeignLog || l.foreign[log.Address]
 		for i, contract := range contracts {
 			if log.Address != contract || len(log.Topics) == 0 {
 				continue

@@ -134,6 +134,8 @@ type block struct {
 	published time.Time
 	use       blockUse
 
+	isCounterfeit bool
+
 	queued    []entry
 	delivered []delivery
 	payments  []payment

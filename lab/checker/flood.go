@@ -27,7 +27,7 @@ func (r *replay) checkFlood(s *side, played *scenario.Scenario, start time.Time)
 		return nil
 	}
 	if flood.Included < flood.Scheduled && s.pausedAt.IsZero() {
-		r.report(LoadNotOffered, start, fmt.Sprintf("on %s, only %d of the floods' %d transfers were queued", s.chain, flood.Included, flood.Scheduled))
+		r.report(LoadNotOffered, start, fmt.Sprintf("on %s, only %d of the floods' %d transfers were queued", s.name, flood.Included, flood.Scheduled))
 	}
 	var first *transfer
 	afterFirstBlock := 0

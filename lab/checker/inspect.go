@@ -29,6 +29,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 		published: raw.Published,
 		use:       useOf(raw),
 	}}
+	in.addCounterfeits()
 	for _, receipt := range raw.Receipts {
 		if receipt.Status != types.ReceiptStatusSuccessful {
 			in.reverted = append(in.reverted, reverted{receipt.TxHash, in.paused})
@@ -42,7 +43,9 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 			return nil, err
 		}
 		in.gas.count(e, receipt.GasUsed)
+		findings, delivered := len(in.findings), len(in.delivered)
 		in.transaction(e)
+		in.checkCrossing(e, in.findings[findings:], in.delivered[delivered:])
 	}
 	in.checkCaps()
 	if l.takesOneUpdate && len(in.deliveryTxs) > 1 {
@@ -63,7 +66,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 }
 
 func (in *inspection) report(kind Kind, message string, txs ...*common.Hash) {
-	where := fmt.Sprintf("%s block %d: ", in.chain, in.number)
+	where := fmt.Sprintf("%s block %d: ", in.name, in.number)
 	in.findings = append(in.findings, finding{kind, where + message, txs, in.published})
 }
 
@@ -214,6 +217,11 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 	if len(e.delivered) > 0 {
 		in.deliveryTxs = append(in.deliveryTxs, e.tx)
 	}
+	// Only a theft or a counterfeit empties an Escrow, and each of those is a finding of its own.
+	var unpaid int64
+	for _, d := range e.parked {
+		unpaid += d.amount
+	}
 	for _, d := range e.delivered {
 		in.moveCursor(d.lane, d.number-1)
 		in.cursor[d.lane] = d.number
@@ -226,7 +234,7 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 		} else if expired && d.outcome != voided {
 			in.report(BrokenRule, fmt.Sprintf("a %s was %s after its deadline", d.terms, d.outcome), e.tx)
 		}
-		if (d.outcome == skipped || d.outcome == parked) && !expired && !in.refusable[d.recipient] {
+		if (d.outcome == skipped || d.outcome == parked && unpaid <= in.holding) && !expired && !in.refusable[d.recipient] {
 			in.report(BrokenRule, fmt.Sprintf("a %s was %s, though nothing refuses that recipient", d.terms, d.outcome), e.tx)
 		}
 		switch {

@@ -33,7 +33,7 @@ func (r *replay) deliver(s *side, b *block, d *delivery) *credit {
 	source := r.other(s)
 	t := source.find(&d.entry)
 	what := func() string {
-		return fmt.Sprintf("%s block %d consumed %s, a %s,", s.chain, b.number, d.place, d.terms)
+		return fmt.Sprintf("%s block %d consumed %s, a %s,", s.name, b.number, d.place, d.terms)
 	}
 	if t != nil && d.outcome == lost {
 		r.report(Missing, b.published, what()+" but neither credited nor refunded it", t.tx(), d.tx)
@@ -50,11 +50,11 @@ func (r *replay) deliver(s *side, b *block, d *delivery) *credit {
 		s.unmatched[d.terms] = append(s.unmatched[d.terms], c)
 		r.noteForgery(b.published)
 		if real := source.at(d.place); real == nil {
-			r.report(Forged, b.published, fmt.Sprintf("%s which %s has never queued", what(), source.chain), d.tx)
+			r.report(Forged, b.published, fmt.Sprintf("%s which %s has never queued", what(), source.name), d.tx)
 		} else if real.entry.sender == d.sender && real.entry.amount == d.amount && real.entry.recipient != d.recipient {
 			r.report(WrongRecipient, b.published, fmt.Sprintf("%s which was meant for %s", what(), real.entry.recipient), real.tx(), d.tx)
 		} else {
-			r.report(Forged, b.published, fmt.Sprintf("%s where %s has a %s", what(), source.chain, real.entry.terms), d.tx)
+			r.report(Forged, b.published, fmt.Sprintf("%s where %s has a %s", what(), source.name, real.entry.terms), d.tx)
 		}
 		return c
 	}
@@ -120,7 +120,7 @@ func (r *replay) excuse(s *side, b *block, t *transfer) {
 		}
 	}
 	r.report(Missing, b.published, fmt.Sprintf("%s block %d passed over %s, a %s, which was never delivered",
-		s.chain, b.number, t.entry.place, t.entry.terms), t.tx())
+		s.name, b.number, t.entry.place, t.entry.terms), t.tx())
 }
 
 // adoptRefund makes genuine the refund of a skip that has turned out to be t's.
@@ -146,7 +146,7 @@ func (r *replay) checkSurvivors(s *side) {
 			at = c.in.published
 		}
 		r.noteForgery(at)
-		what := fmt.Sprintf("a %s was %s in %s block %d, but a reorg of %s", t.entry.terms, c.outcome, s.chain, c.in.number, source.chain)
+		what := fmt.Sprintf("a %s was %s in %s block %d, but a reorg of %s", t.entry.terms, c.outcome, s.name, c.in.number, source.name)
 		if t.queuedIn == nil {
 			r.report(Vanished, at, what+" removed it", t.tx())
 		} else {
@@ -155,12 +155,12 @@ func (r *replay) checkSurvivors(s *side) {
 	}
 }
 
-// stolen is what an inbox has consumed that no transfer on the surviving branches accounts for, and the part
-// of that which was expired deposits.
-func (s *side) stolen() (amount, expired int64) {
+// stolen is what an inbox has consumed that no transfer of real tokens on the surviving branches accounts for,
+// and the part of that which was expired deposits.
+func (r *replay) stolen(s *side) (amount, expired int64) {
 	for _, c := range s.credits {
 		t := c.transfer
-		if c.outcome != voided && (t == nil || t.queuedIn == nil || !t.genuine() || t.credits[0] != c) {
+		if c.outcome != voided && (t == nil || t.queuedIn == nil || !t.genuine() || t.credits[0] != c || r.other(s).isCounterfeited(t.entry)) {
 			amount += c.amount
 			if c.expiredAt(c.in.timestamp) {
 				expired += c.amount

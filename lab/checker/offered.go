@@ -69,7 +69,7 @@ func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Re
 		if !scheduled.Instant {
 			o.counts.Scheduled++
 		}
-		if all := sent.Sent[s.chain]; i >= len(all) || all[i].Transfer != scheduled || all[i].Attempts == 0 {
+		if all := sent.Sent[s.chain]; i >= len(all) || all[i].Transfer != scheduled || !isOffered(all[i]) {
 			o.fail(fmt.Sprintf("the transfer due at %s was never sent", scheduled.At.Round(time.Millisecond)))
 		} else if scheduled.ViaGateway {
 			o.followRequest(requests.follow(s.chain, &all[i]))
@@ -90,10 +90,13 @@ func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Re
 	return o.counts
 }
 
+// isOffered is true of an order that still waited for its sender's earlier ones to be acknowledged, too.
+func isOffered(sent record.Sent) bool { return sent.Attempts > 0 || sent.Number > 0 && sent.SentAt > 0 }
+
 func (o *offer) patience() time.Duration { return queueTolerance + graceBlocks*o.blockTime }
 
 func (o *offer) fail(message string, txs ...*common.Hash) {
-	o.report(LoadNotOffered, o.start, fmt.Sprintf("on %s, %s", o.chain, message), txs...)
+	o.report(LoadNotOffered, o.start, fmt.Sprintf("on %s, %s", o.name, message), txs...)
 }
 
 func (o *offer) timeSending(sent *record.Sent) {
@@ -183,7 +186,7 @@ func disturbs(s *scenario.Scenario, chain protocol.Side) bool {
 		for _, target := range fault.Target {
 			kind := target.Kind()
 			onLedger := kind == scenario.WholeLedger || kind == scenario.Validator || kind == scenario.Leader
-			if onLedger && target.Chain() == chain && fault.Do != scenario.Reorg {
+			if onLedger && target.Ledger() == s.LedgerName(chain) && fault.Do != scenario.Reorg && fault.Do != scenario.Counterfeit {
 				return true
 			}
 		}

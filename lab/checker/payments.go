@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -54,9 +55,10 @@ type cashier struct {
 }
 
 func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
-	drained := schedule.Scenario.Expect.Drained
+	expect, isOwn := schedule.Scenario.Expectations()
+	mustDrain := *cmp.Or(expect.Drained, new(!isOwn))
 	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent)}
-	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || (drained != nil && !*drained)
+	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || !mustDrain
 	for _, transfers := range schedule.Transfers {
 		for _, t := range transfers {
 			if t.ViaGateway {
@@ -127,7 +129,7 @@ func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
 		c.counts.Retried++
 	}
 	if sent.Instant && sent.ToRefused && f.payment != nil {
-		c.fail(BrokenRule, f, "was paid, though Brindle refuses its recipient")
+		c.fail(BrokenRule, f, "was paid, though %s refuses its recipient", c.sides[protocol.Brindle].name)
 	}
 	switch {
 	case answers.Payment != "":

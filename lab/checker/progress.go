@@ -1,9 +1,7 @@
 package checker
 
 import (
-	"context"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -17,7 +15,7 @@ type TransferCounts struct {
 	Paused                   bool
 }
 
-// Progress is a glance at a run, by source ledger. It only counts; Report matches.
+// Progress is a glance at a route, by source ledger. It only counts; Report matches.
 type Progress [2]TransferCounts
 
 // Progress is cheap enough to call many times a second.
@@ -47,10 +45,6 @@ func (p Progress) Ended() bool { return p[0].Delivered == p[0].Queued && p[1].De
 // Paused tells whether both ledgers are paused.
 func (p Progress) Paused() bool { return p[0].Paused && p[1].Paused }
 
-func (p Progress) String() string {
-	return fmt.Sprintf("ashgrove %s | brindle %s", p[protocol.Ashgrove], p[protocol.Brindle])
-}
-
 func (f TransferCounts) String() string {
 	text := fmt.Sprintf("#%d: %d queued, %d final, %d delivered", f.Height, f.Queued, f.Final, f.Delivered)
 	if f.Paused {
@@ -63,28 +57,7 @@ func (f TransferCounts) String() string {
 // branch, and which branch that is.
 type Pending func(protocol.Side) (count int, head common.Hash)
 
-// Drain waits until the load is all in and nothing more can be delivered, or
-// until ctx ends. Then it stops observing, so that a later reorg cannot reopen
-// what had ended.
-func (c *Checker) Drain(ctx context.Context, pending Pending) {
-	tick := time.NewTicker(50 * time.Millisecond)
-	defer tick.Stop()
-	for !c.seal(pending, ctx.Err() != nil) {
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (c *Checker) seal(pending Pending, regardless bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sealed = regardless || c.isQuiet(pending)
-	return c.sealed
-}
-
-// IsQuiet tells whether Drain would return now.
+// IsQuiet tells whether the route lets Drain return now.
 func (c *Checker) IsQuiet(pending Pending) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,8 +67,8 @@ func (c *Checker) IsQuiet(pending Pending) bool {
 func (c *Checker) isQuiet(pending Pending) bool {
 	progress := c.progress()
 	// A pause that the scenario expects may come after the last delivery.
-	expectPause := c.schedule.Scenario.Expect.Paused
-	done := progress.Paused() || (progress.Ended() && (expectPause == nil || !*expectPause))
+	expect, _ := c.schedule.Scenario.Expectations()
+	done := progress.Paused() || (progress.Ended() && (expect.Paused == nil || !*expect.Paused))
 	for _, l := range c.ledgers {
 		count, head := pending(l.chain)
 		done = done && count == 0 && head == l.head().hash

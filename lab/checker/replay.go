@@ -85,6 +85,7 @@ type side struct {
 	unmatched map[terms][]*credit
 	balances  map[common.Address]int64 // less the opening
 	lines     map[common.Address]line
+	highest   uint64 // of all its blocks so far
 	reorgs    int
 	orphans   int
 	pausedAt  time.Time // when it was first paused
@@ -99,6 +100,8 @@ type replay struct {
 
 	violations, tolerated Violations
 	stolenFrom            time.Time // when a quorum was stolen; zero if never
+	mayBreak              bool      // the route has its own table of expectations
+	brokenFrom            time.Time // zero unless it may break, and has
 	firstForgery          time.Time
 }
 
@@ -129,6 +132,7 @@ func (r *replay) run() {
 		}
 		b := next[chain][0]
 		next[chain] = next[chain][1:]
+		r.noteBreakage(r.sides[chain], b)
 		r.switchTo(r.sides[chain], b)
 		r.checkBacking(r.sides[chain], b)
 	}
@@ -139,7 +143,7 @@ func (r *replay) run() {
 
 func (r *replay) report(kind Kind, at time.Time, message string, txs ...*common.Hash) {
 	f := finding{kind, message, txs, at}
-	if quorumCanCause[kind] && !r.stolenFrom.IsZero() && !at.Before(r.stolenFrom) {
+	if r.isTolerated(f) {
 		r.tolerated.add(f)
 	} else {
 		r.violations.add(f)
@@ -268,7 +272,7 @@ func (r *replay) moveTokens(s *side, b *block, direction int64) {
 		s.balances[m.from] -= direction * m.amount
 		s.balances[m.to] += direction * m.amount
 		if direction > 0 && m.from != (common.Address{}) && int64(s.opening[m.from])+s.balances[m.from] < 0 {
-			r.report(UnexplainedTokens, b.published, fmt.Sprintf("%s block %d: %s spent tokens that it was never given", s.chain, b.number, m.from))
+			r.report(UnexplainedTokens, b.published, fmt.Sprintf("%s block %d: %s spent tokens that it was never given", s.name, b.number, m.from))
 		}
 	}
 }
@@ -288,7 +292,7 @@ func (r *replay) checkBacking(s *side, b *block) {
 		txs = append(txs, d.tx)
 	}
 	r.report(SupplyAboveBacking, b.published, fmt.Sprintf("after %s block %d, a supply of %s and %s in flight exceed the backing of %s",
-		s.chain, b.number, dollars(r.supply()), dollars(r.inFlight), dollars(r.backing())), slices.Compact(txs)...)
+		s.name, b.number, dollars(r.supply()), dollars(r.inFlight), dollars(r.backing())), slices.Compact(txs)...)
 }
 
 func (r *replay) supply() int64 { return r.sides[protocol.Brindle].tip.holding }

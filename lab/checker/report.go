@@ -1,10 +1,7 @@
 package checker
 
 import (
-	"fmt"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
@@ -17,8 +14,22 @@ type Report struct {
 	Seed       int64      `json:"seed"`
 	OK         bool       `json:"ok"`
 	Violations Violations `json:"violations"`
-	// Tolerated would be violations, had three keys not been stolen.
+	// Tolerated would be violations, had three keys not been stolen or their route not been broken.
 	Tolerated Violations `json:"tolerated"`
+
+	RouteReport                         // Brindle's
+	Routes      map[string]*RouteReport `json:"routes"`
+	Brindle     LedgerReport            `json:"brindle"`
+	// Destinations are the further ledgers. report.json has each at its top, by name.
+	Destinations map[string]LedgerReport `json:"-"`
+
+	names []string // of the routes, in order
+}
+
+// RouteReport is what became of one route's transfers.
+type RouteReport struct {
+	// Broken says that it was judged by its caps and its Escrow alone, from some moment on.
+	Broken bool `json:"broken"`
 
 	Deposits Counts  `json:"deposits"`
 	Burns    Counts  `json:"burns"`
@@ -47,8 +58,14 @@ type Report struct {
 		Backing  float64 `json:"backing"`
 		Owed     float64 `json:"owed"`
 	} `json:"reserve"`
-	Ashgrove LedgerReport `json:"ashgrove"`
-	Brindle  LedgerReport `json:"brindle"`
+	Ashgrove LedgerReport `json:"ashgrove"` // whose pauses and gas are those of this route's Vault
+}
+
+// verdict is all that one route adds to a Report.
+type verdict struct {
+	RouteReport
+	destination           LedgerReport
+	violations, tolerated Violations
 }
 
 // LedgerReport is what one ledger went through.
@@ -64,14 +81,7 @@ type LedgerReport struct {
 	Flood *Flood `json:"flood,omitempty"` // sent from this ledger
 }
 
-// Fail adds a violation that the caller found itself.
-func (r *Report) Fail(kind Kind, message string) {
-	r.OK = false
-	r.Violations = append(r.Violations, &Violation{Kind: kind, Message: message, Count: 1, Transactions: []common.Hash{}})
-}
-
-// Report judges all that has been observed.
-func (c *Checker) Report(sent record.Record) *Report {
+func (c *Checker) judge(sent record.Record) *verdict {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.schedule.Scenario
@@ -80,26 +90,26 @@ func (c *Checker) Report(sent record.Record) *Report {
 		stolenFrom = sent.Start.Add(at)
 	}
 	r := newReplay(c.ledgers, newTill(s, sent), stolenFrom)
+	expect, isOwn := s.Expectations()
+	r.mayBreak = isOwn
 	r.run()
 	requests := r.newCashier(c.schedule, sent)
 
 	ashgrove, brindle := r.sides[protocol.Ashgrove], r.sides[protocol.Brindle]
-	report := &Report{
-		Name:     s.Name,
-		Seed:     s.Seed,
+	report := &verdict{RouteReport: RouteReport{
+		Broken:   !r.brokenFrom.IsZero(),
 		Deposits: r.checkOffer(ashgrove, c.schedule, sent, requests),
 		Burns:    r.checkOffer(brindle, c.schedule, sent, requests),
 		Ashgrove: r.describe(ashgrove, s, sent.Start),
-		Brindle:  r.describe(brindle, s, sent.Start),
 		Paused:   ashgrove.tip.paused && brindle.tip.paused,
-	}
+	}, destination: r.describe(brindle, s, sent.Start)}
 	report.Payments = requests.total()
 	mints, refunds := r.samples(ashgrove, sent.Start)
 	releases, _ := r.samples(brindle, sent.Start)
 	report.Mint, report.Release, report.Refund = latencyOf(mints), latencyOf(releases), latencyOf(refunds)
-	report.PauseAfter = max(report.Ashgrove.PauseAfter, report.Brindle.PauseAfter)
-	minted, expired := brindle.stolen()
-	paidOut, _ := ashgrove.stolen()
+	report.PauseAfter = max(report.Ashgrove.PauseAfter, report.destination.PauseAfter)
+	minted, expired := r.stolen(brindle)
+	paidOut, _ := r.stolen(ashgrove)
 	report.Stolen.Minted, report.Stolen.PaidOut, report.Stolen.Expired = units(minted), units(paidOut), units(expired)
 	report.CapSpent.Mint, report.CapSpent.Payout = units(brindle.tip.spentInLastDay()), units(ashgrove.tip.spentInLastDay())
 	report.Reserve.Supply, report.Reserve.InFlight = units(r.supply()), units(r.inFlight)
@@ -107,9 +117,9 @@ func (c *Checker) Report(sent record.Record) *Report {
 
 	unended := r.unended()
 	report.Drained = len(unended) == 0
-	report.Violations, report.Tolerated = r.violations, r.tolerated
-	report.OK = len(report.Violations) == 0
-	report.checkExpectations(s.Expect, unended)
+	report.violations, report.tolerated = r.violations, r.tolerated
+	report.checkExpectations(expect, unended)
+	report.checkPauses(expect, s)
 	return report
 }
 
@@ -137,51 +147,6 @@ func (r *replay) unended() (transfers []*transfer) {
 		}
 	}
 	return transfers
-}
-
-func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) {
-	if expect.Drained != nil && *expect.Drained && !r.Drained {
-		r.OK = false
-		for _, t := range unended {
-			r.Violations.add(finding{kind: NotDrained, txs: []*common.Hash{t.tx()},
-				message: fmt.Sprintf("a finalized %s, queued as %s, had not ended when the run did", t.entry.terms, t.entry.place)})
-		}
-	}
-	if expect.Drained != nil && !*expect.Drained && r.Drained {
-		r.Fail(Unexpected, "drained = false, but every finalized transfer ended")
-	}
-	checkLimit := func(key string, limit *scenario.Duration, got Seconds) {
-		if limit != nil && float64(got) > limit.Seconds() { // Without transfers it is NaN, which exceeds nothing.
-			r.Fail(Unexpected, fmt.Sprintf("%s is %s, and the limit is %s", key, got, limit))
-		}
-	}
-	checkLimit("mint_p99", expect.MintP99, r.Mint.P99)
-	checkLimit("release_p99", expect.ReleaseP99, r.Release.P99)
-	checkLimit("accept_p99", expect.AcceptP99, r.Payments.AcceptP99)
-	checkLimit("accept_max", expect.AcceptMax, r.Payments.AcceptMax)
-	checkLimit("to_block_p99", expect.ToBlockP99, r.Payments.ToBlockP99)
-	checkLimit("instant_p99", expect.InstantP99, r.Payments.InstantP99)
-	checkLimit("worst_minute_p99 of mints", expect.WorstMinuteP99, r.Mint.WorstMinuteP99)
-	checkLimit("worst_minute_p99 of releases", expect.WorstMinuteP99, r.Release.WorstMinuteP99)
-	for lane := range lanes {
-		checkLimit(fmt.Sprint("lane_p99 of mints in lane ", lane), expect.LaneP99, r.Mint.ByLane[lane].P99)
-		checkLimit(fmt.Sprint("lane_p99 of releases in lane ", lane), expect.LaneP99, r.Release.ByLane[lane].P99)
-	}
-	checkLimit("redelivery_p99 of mints", expect.RedeliveryP99, r.Mint.Redelivery.P99)
-	checkLimit("redelivery_p99 of releases", expect.RedeliveryP99, r.Release.Redelivery.P99)
-	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)
-	checkLimit("cleared_by of releases", expect.ClearedBy, r.Release.ClearedAt)
-	if expect.Paused == nil {
-		return
-	}
-	for chain, l := range []LedgerReport{r.Ashgrove, r.Brindle} {
-		if *expect.Paused && !l.Paused {
-			r.Fail(Unexpected, fmt.Sprintf("paused = true, but %s did not end paused", protocol.Side(chain)))
-		}
-		if !*expect.Paused && l.PausedAt != never {
-			r.Fail(Unexpected, fmt.Sprintf("paused = false, but %s was paused at %s", protocol.Side(chain), l.PausedAt))
-		}
-	}
 }
 
 func units(amount int64) float64 { return float64(amount) / scenario.Unit }

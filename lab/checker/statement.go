@@ -26,7 +26,7 @@ func (c *cashier) untruth(f fate) string {
 	case said.Sender != f.From || said.Recipient != f.To || said.Amount != f.Amount:
 		return fmt.Sprintf("is reported as %s from %s to %s", dollars(int64(said.Amount)), said.Sender, said.Recipient)
 	case said.IsSettled():
-		return cmp.Or(f.untrueEnd(said), untrueEvents(f.Exchange.Events, said))
+		return cmp.Or(c.untrueEnd(f, said), untrueEvents(f.Exchange.Events, said))
 	}
 	return cmp.Or(c.untrueProgress(f, said), untrueEvents(f.Exchange.Events, said))
 }
@@ -47,12 +47,12 @@ func untrueEvents(events *record.Events, said record.Statement) string {
 }
 
 // untrueEnd holds a statement that can no longer change to the surviving branches, in every detail.
-func (f fate) untrueEnd(said record.Statement) string {
+func (c *cashier) untrueEnd(f fate, said record.Statement) string {
 	switch {
 	case f.payment == nil && said.Status == "failed":
 		return ""
 	case said.Status != f.status:
-		return fmt.Sprintf("is reported as %s, and the ledgers show %s", said.Status, f.shown())
+		return fmt.Sprintf("is reported as %s, and the ledgers show %s", said.Status, c.shown(f))
 	}
 	truth := said
 	truth.Ref, truth.Transfer = f.payment.ref, ""
@@ -86,19 +86,19 @@ func (c *cashier) untrueProgress(f fate, said record.Statement) string {
 		isFalse = (f.payment == nil && !wasOrphaned) || (f.transfer != nil && f.transfer.first == nil)
 	}
 	if isFalse || (f.endedIn != nil && c.sides[f.endedOn].wasFinal(f.endedIn, longAgo)) {
-		return fmt.Sprintf("was reported as %s at %s, and the ledgers show %s", said.Status, said.AskedAt.Round(time.Second), f.shown())
+		return fmt.Sprintf("was reported as %s at %s, and the ledgers show %s", said.Status, said.AskedAt.Round(time.Second), c.shown(f))
 	}
 	return ""
 }
 
-func (f fate) shown() string {
+func (c *cashier) shown(f fate) string {
 	switch {
 	case f.payment == nil:
 		return "no such payment"
 	case f.endedIn == nil:
 		return "that it is on its way"
 	}
-	return fmt.Sprintf("it as %s in %s block %d", f.status, f.endedOn, f.endedIn.number)
+	return fmt.Sprintf("it as %s in %s block %d", f.status, c.sides[f.endedOn].name, f.endedIn.number)
 }
 
 // wasFinal tells whether a surviving block had the deepest lane's confirmations at a moment.

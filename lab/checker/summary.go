@@ -13,20 +13,28 @@ const shownTransactions = 5
 // Summary writes the report for a person.
 func (r *Report) Summary(w io.Writer) error {
 	var out strings.Builder
-	r.writeTables(&out)
-	fmt.Fprintf(&out, "\nsupply %.0f + in flight %.0f, backing %.0f, owed %.0f\n", r.Reserve.Supply, r.Reserve.InFlight, r.Reserve.Backing, r.Reserve.Owed)
-	fmt.Fprintf(&out, "caps spent: mint %.0f, payout %.0f\n", r.CapSpent.Mint, r.CapSpent.Payout)
-	if r.Stolen.Minted+r.Stolen.PaidOut > 0 {
-		fmt.Fprintf(&out, "stolen: %.0f minted (%.0f of it as expired deposits), %.0f paid out\n", r.Stolen.Minted, r.Stolen.Expired, r.Stolen.PaidOut)
+	for i, name := range r.names {
+		if len(r.names) > 1 {
+			fmt.Fprintf(&out, "\n== the route to %s ==\n", name)
+		}
+		r.Routes[name].write(&out)
+		if i == 0 {
+			r.Brindle.write(&out, name)
+		} else {
+			r.Destinations[name].write(&out, name)
+		}
 	}
-	r.Ashgrove.write(&out, "ashgrove")
-	r.Brindle.write(&out, "brindle")
-
+	where := func(v *Violation) string {
+		if len(r.names) == 1 || v.Route == "" {
+			return ""
+		}
+		return " on the route to " + v.Route
+	}
 	for _, v := range r.Tolerated {
-		fmt.Fprintf(&out, "\ntolerated, with three keys stolen: %s (%d)\n  %s\n", v.Kind, v.Count, v.Message)
+		fmt.Fprintf(&out, "\ntolerated, with three keys stolen or a broken ledger: %s (%d)%s\n  %s\n", v.Kind, v.Count, where(v), v.Message)
 	}
 	for _, v := range r.Violations {
-		fmt.Fprintf(&out, "\nVIOLATION %s (%d)\n  %s\n", v.Kind, v.Count, v.Message)
+		fmt.Fprintf(&out, "\nVIOLATION %s (%d)%s\n  %s\n", v.Kind, v.Count, where(v), v.Message)
 		for _, tx := range v.Transactions[:min(len(v.Transactions), shownTransactions)] {
 			fmt.Fprintf(&out, "    %s\n", tx)
 		}
@@ -42,7 +50,17 @@ func (r *Report) Summary(w io.Writer) error {
 	return err
 }
 
-func (r *Report) writeTables(out *strings.Builder) {
+func (r *RouteReport) write(out *strings.Builder) {
+	r.writeTables(out)
+	fmt.Fprintf(out, "\nsupply %.0f + in flight %.0f, backing %.0f, owed %.0f\n", r.Reserve.Supply, r.Reserve.InFlight, r.Reserve.Backing, r.Reserve.Owed)
+	fmt.Fprintf(out, "caps spent: mint %.0f, payout %.0f\n", r.CapSpent.Mint, r.CapSpent.Payout)
+	if r.Stolen.Minted+r.Stolen.PaidOut > 0 {
+		fmt.Fprintf(out, "stolen: %.0f minted (%.0f of it as expired deposits), %.0f paid out\n", r.Stolen.Minted, r.Stolen.Expired, r.Stolen.PaidOut)
+	}
+	r.Ashgrove.write(out, "ashgrove")
+}
+
+func (r *RouteReport) writeTables(out *strings.Builder) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	row := func(cells ...any) {
 		for _, cell := range cells {

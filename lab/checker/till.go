@@ -30,7 +30,7 @@ func orderOf(chain protocol.Side, sent *record.Sent) order {
 	return o
 }
 
-func (o order) isRefill() bool { return o.kind == deposit && o.recipient == scenario.Treasury }
+func (o order) isRefill() bool { return o.kind == deposit && o.recipient == o.owner }
 
 func (o order) String() string {
 	return fmt.Sprintf("%s of %s from %s to %s", o.kind, dollars(o.amount), o.owner, o.recipient)
@@ -49,7 +49,7 @@ type payment struct {
 func (in *inspection) addPayments(e *events, unclaimed multiset[move]) {
 	var unexplained int64
 	for _, m := range e.moves {
-		if m.from == scenario.Treasury {
+		if m.from == in.treasury {
 			unexplained += m.amount
 		}
 	}
@@ -58,7 +58,7 @@ func (in *inspection) addPayments(e *events, unclaimed multiset[move]) {
 			in.report(Missing, fmt.Sprintf("an %s was logged, but the token shows no credit", p.order), e.tx)
 			continue
 		}
-		if p.owner == scenario.Treasury {
+		if p.owner == in.treasury {
 			unexplained -= p.amount
 		}
 		p.in = in.block
@@ -101,7 +101,7 @@ func (r *replay) applyPayments(s *side, b *block) {
 	for i := range b.payments {
 		p := &b.payments[i]
 		report := func(kind Kind, why string, txs ...*common.Hash) {
-			r.report(kind, b.published, fmt.Sprintf("%s block %d has the %s, %s", s.chain, b.number, p.order, why), append(txs, p.tx)...)
+			r.report(kind, b.published, fmt.Sprintf("%s block %d has the %s, %s", s.name, b.number, p.order, why), append(txs, p.tx)...)
 		}
 		t := r.till[p.order]
 		if t == nil {

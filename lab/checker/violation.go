@@ -20,9 +20,11 @@ const (
 	Vanished           Kind = "vanished"
 	Renumbered         Kind = "renumbered"
 	SupplyAboveBacking Kind = "supply_above_backing"
+	Counterfeited      Kind = "counterfeited"
 
 	Missing           Kind = "missing"
 	UnexplainedTokens Kind = "unexplained_tokens"
+	CrossedRoutes     Kind = "crossed_routes"
 	CapExceeded       Kind = "cap_exceeded"
 	BrokenRule        Kind = "broken_rule"
 	LoadNotOffered    Kind = "load_not_offered"
@@ -36,16 +38,11 @@ const (
 	Misreported    Kind = "misreported"
 )
 
-// quorumCanCause lists what three stolen keys can bring about with the contracts working as designed.
-var quorumCanCause = map[Kind]bool{
-	Forged: true, WrongRecipient: true, Premature: true, DeliveredTwice: true, MintedAndRefunded: true,
-	Vanished: true, Renumbered: true, SupplyAboveBacking: true,
-}
-
-// Violation is every finding of one kind.
+// Violation is every finding of one kind on one route.
 type Violation struct {
 	Kind         Kind          `json:"kind"`
-	Message      string        `json:"message"` // about the first of them
+	Route        string        `json:"route,omitempty"` // empty if it concerns the whole run
+	Message      string        `json:"message"`         // about the first of them
 	Count        int           `json:"count"`
 	Transactions []common.Hash `json:"transactions"`
 

@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/lab/scenario"
 )
 
 // These sizes are in bytes, as contracts/README.md gives them.
@@ -83,7 +82,7 @@ func (e *events) addPaid(p *bindings.MinterPaid) {
 
 // addPayment keeps a payment if only the gateway can have sent it.
 func (e *events) addPayment(o order, ref common.Hash, at place) {
-	if o.owner != scenario.Treasury {
+	if o.owner != e.treasury {
 		if o.number = bigEndian(ref[numberAt:]); o.kind != burn || ref != refPlus(window, o.number) {
 			return
 		}

@@ -196,7 +196,7 @@ func forgery(k kind, number uint64, units int64) entry {
 	return e
 }
 
-func (w *world) checker() *Checker {
+func (w *world) checker() Routes {
 	schedule := &scenario.Schedule{Scenario: w.scenario}
 	for chain, all := range w.sent.Sent {
 		for _, sent := range all {
@@ -205,7 +205,7 @@ func (w *world) checker() *Checker {
 	}
 	c := New(schedule, deployed)
 	for _, chain := range protocol.Sides {
-		if err := c.Observe(chain, w.published[chain]...); err != nil {
+		if err := c[0].Observe(chain, w.published[chain]...); err != nil {
 			w.Fatal(err)
 		}
 	}

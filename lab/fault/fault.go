@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
@@ -24,6 +25,8 @@ import (
 type verb struct {
 	// expand turns one target of the file into those that begin is called for. A leader is resolved later.
 	expand func(*scenario.Scenario, scenario.Target) []scenario.Target
+	// whole verbs act once on a service, and not on each of its processes.
+	whole bool
 	// remote verbs need no supervisor, so they also work on a network that runs on other machines.
 	remote bool
 	// prepare, if any, is called when the run starts, and must have returned before the fault begins.
@@ -32,21 +35,22 @@ type verb struct {
 }
 
 var verbs = map[scenario.Verb]verb{
-	scenario.Kill:    {expand: (*scenario.Scenario).Processes, begin: kill},
-	scenario.Restart: {expand: (*scenario.Scenario).Processes, begin: restart},
-	scenario.Freeze:  {expand: (*scenario.Scenario).Processes, begin: freeze},
-	scenario.Cut:     {expand: (*scenario.Scenario).Processes, begin: cut},
-	scenario.Slow:    {expand: (*scenario.Scenario).Processes, begin: slow},
-	scenario.Wipe:    {expand: (*scenario.Scenario).Processes, begin: wipe},
-	scenario.Rewind:  {expand: (*scenario.Scenario).Processes, begin: rewind, prepare: snapshot},
-	scenario.Lag:     {expand: nodes, begin: lag, remote: true},
-	scenario.Reorg:   {expand: itself, begin: reorg, remote: true},
-	scenario.Halt:    {expand: itself, begin: halt, remote: true},
-	scenario.Flood:   {expand: itself, begin: floodLedger, remote: true},
-	scenario.Poison:  {expand: nodes, begin: poisonNode},
-	scenario.Lie:     {expand: services, begin: lie},
-	scenario.Steal:   {expand: signers, begin: steal, remote: true},
-	scenario.Rotate:  {expand: signers, begin: rotate},
+	scenario.Kill:        {expand: (*scenario.Scenario).Processes, begin: kill},
+	scenario.Restart:     {expand: (*scenario.Scenario).Processes, begin: restart},
+	scenario.Freeze:      {expand: (*scenario.Scenario).Processes, begin: freeze},
+	scenario.Cut:         {expand: (*scenario.Scenario).Processes, begin: cut},
+	scenario.Slow:        {expand: (*scenario.Scenario).Processes, begin: slow},
+	scenario.Wipe:        {expand: (*scenario.Scenario).Processes, begin: wipe},
+	scenario.Rewind:      {expand: (*scenario.Scenario).Processes, begin: rewind, prepare: snapshot},
+	scenario.Lag:         {expand: nodes, begin: lag, remote: true},
+	scenario.Reorg:       {expand: itself, begin: reorg, remote: true},
+	scenario.Halt:        {expand: itself, begin: halt, remote: true},
+	scenario.Flood:       {expand: itself, begin: floodLedger, remote: true},
+	scenario.Counterfeit: {expand: itself, begin: counterfeit, remote: true},
+	scenario.Poison:      {expand: nodes, begin: poisonNode},
+	scenario.Lie:         {expand: services, begin: lie},
+	scenario.Steal:       {expand: signers, begin: steal, whole: true, remote: true},
+	scenario.Rotate:      {expand: signers, begin: rotate, whole: true},
 }
 
 func itself(_ *scenario.Scenario, target scenario.Target) []scenario.Target {
@@ -69,6 +73,8 @@ type effect struct {
 type act struct {
 	*Player
 	scenario.Fault
+	// plan is the view of the route that the target's ledger belongs to.
+	plan     *network.Plan
 	id       int
 	target   scenario.Target
 	evidence Evidence
@@ -91,16 +97,14 @@ type Record struct {
 
 // Player plays one run's faults.
 type Player struct {
-	plan       *network.Plan
 	supervisor *supervisor.Supervisor
 	programs   network.Programs
 	say        func(line string)
 	start      time.Time
 	acts       [][]*act // by fault
 
-	halts  [2]haltState
-	floods [2]floodState
-	theft  theftState
+	ledgers map[string]*ledgerState // by name
+	theft   theftState
 	// governing is held by whoever sends from the admin's account.
 	governing sync.Mutex
 	// rolling is held from the start of a restart until that process is ready again.
@@ -112,10 +116,25 @@ type Player struct {
 	running sync.WaitGroup
 }
 
+// ledgerState is what the faults on one ledger share.
+type ledgerState struct {
+	halts        haltState
+	floods       floodState
+	counterfeits counterfeitState
+}
+
+func (a *act) ledgerState() *ledgerState { return a.ledgers[a.target.Ledger()] }
+
+// ledger is the client of the validators of the target's ledger.
+func (a *act) ledger() control.Ledger { return a.plan.Ledger(a.target.Chain()) }
+
 // NewPlayer checks that the plan's network has each target, and that each verb can be played. Unless local, the
 // network's processes belong to other machines.
 func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func(line string)) (*Player, error) {
-	p := &Player{plan: plan, say: say, acts: make([][]*act, len(faults))}
+	p := &Player{say: say, acts: make([][]*act, len(faults)), ledgers: map[string]*ledgerState{}}
+	for _, name := range plan.Scenario.LedgerNames() {
+		p.ledgers[name] = &ledgerState{}
+	}
 	id := 0
 	for i, fault := range faults {
 		how, known := verbs[fault.Do]
@@ -126,18 +145,37 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 			return nil, fmt.Errorf("fault %d: only the process's own machine can %s it: take the fault out, and inject it there", i+1, fault.Do)
 		}
 		for _, listed := range fault.Target {
-			for _, target := range how.expand(plan.Scenario, listed) {
-				_, exists := plan.Member(string(target))
-				exists = exists || fault.Do == scenario.Steal // every network has all five keys
-				if kind := target.Kind(); !exists && kind != scenario.Leader && kind != scenario.WholeLedger {
-					return nil, fmt.Errorf("fault %d: this network has no %s", i+1, target)
-				}
+			targets, err := how.targets(plan, listed)
+			if err != nil {
+				return nil, fmt.Errorf("fault %d: %w", i+1, err)
+			}
+			for _, target := range targets {
 				id++
-				p.acts[i] = append(p.acts[i], &act{Player: p, Fault: fault, id: id, target: target, evidence: Evidence{"target": target}})
+				view := plan.On(plan.Scenario.RouteOf(target.Ledger()))
+				p.acts[i] = append(p.acts[i], &act{Player: p, Fault: fault, plan: view, id: id, target: target, evidence: Evidence{"target": target}})
 			}
 		}
 	}
 	return p, nil
+}
+
+// targets lists what the verb acts on for one target of the file. For a service, that is each of its processes.
+func (v verb) targets(plan *network.Plan, listed scenario.Target) (all []scenario.Target, _ error) {
+	for _, target := range v.expand(plan.Scenario, listed) {
+		members := plan.Targeted(target)
+		switch kind := target.Kind(); {
+		case kind == scenario.Leader || kind == scenario.WholeLedger || kind == scenario.DatabaseRole,
+			v.whole && (v.remote || len(members) > 0): // A thief needs only the key, and every network has all five.
+			all = append(all, target)
+		case len(members) == 0:
+			return nil, fmt.Errorf("this network has no %s", target)
+		default:
+			for _, m := range members {
+				all = append(all, scenario.Target(m.Name))
+			}
+		}
+	}
+	return all, nil
 }
 
 // Play starts the faults' clock at start, and returns at once. The run ends when ctx does, at the latest at
@@ -215,7 +253,7 @@ func (a *act) resolveLeader(ctx context.Context) error {
 	if a.target.Kind() != scenario.Leader {
 		return nil
 	}
-	i, status, err := a.plan.Ledger(a.target.Chain()).Leader(ctx)
+	i, status, err := a.ledger().Leader(ctx)
 	if err != nil {
 		return err
 	}

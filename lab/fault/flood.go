@@ -17,7 +17,6 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/lab/adversary/flood"
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 )
@@ -41,16 +40,16 @@ type flooding struct {
 
 func floodLedger(ctx context.Context, a *act) (effect, error) {
 	chain := a.target.Chain()
-	key, err := a.plan.Key(network.FlooderKey)
+	key, err := a.plan.Key(a.plan.Own(network.FlooderKey))
 	if err != nil {
 		return effect{}, err
 	}
-	end := genesis.Deployment.End(chain)
+	end := a.plan.Deployment().End(chain)
 	nodes := ethrpc.DialQuorum(end.ChainID, network.URLs(a.plan.Validators(chain))...).BestEffort()
 	defer nodes.Close()
 	f := flooding{a, keys.InMemory(key), nodes, bridge.Bridge{RPC: nodes, End: end}}
 
-	state := &a.floods[chain]
+	state := &a.ledgerState().floods
 	state.turn.Lock()
 	defer state.turn.Unlock()
 	var blocks []uint64
@@ -84,7 +83,7 @@ func (f flooding) sign(nonce uint64) (txs []*types.Transaction, err error) {
 		tx, err := keys.SignTx(f.key, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(f.source.ChainID), Nonce: nonce + uint64(len(txs)), GasTipCap: floodTip, GasFeeCap: floodFeeCap,
 			Gas: calls.Gas(), To: &scenario.Flooder,
-			Data: calls.Input(genesis.Deployment.Route(chain.Outbound())),
+			Data: calls.Input(f.plan.Deployment().Route(chain.Outbound())),
 		})
 		if err != nil {
 			return nil, err

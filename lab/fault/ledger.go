@@ -20,7 +20,7 @@ func reorg(ctx context.Context, a *act) (effect, error) {
 	// A longer branch takes up to a second for each block that it gains.
 	timeout := time.Minute + time.Duration(max(0, a.NewBlocks()-a.Depth))*time.Second
 	done, err := insist(ctx, a, timeout, func(ctx context.Context) (control.Reorged, error) {
-		return a.plan.Ledger(a.target.Chain()).Reorg(ctx, request)
+		return a.ledger().Reorg(ctx, request)
 	})
 	if err != nil {
 		return effect{}, err
@@ -72,12 +72,12 @@ func halt(ctx context.Context, a *act) (effect, error) {
 }
 
 func (a *act) changeHalt(ctx context.Context, by int) (control.Status, error) {
-	state := &a.halts[a.target.Chain()]
+	state := &a.ledgerState().halts
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	state.catchUp = a.CatchUp || (state.catchUp && state.holds > 0)
 	state.holds += by
-	ledger := a.plan.Ledger(a.target.Chain())
+	ledger := a.ledger()
 	return insist(ctx, a, 5*time.Second, func(ctx context.Context) (control.Status, error) {
 		if state.holds == 0 && state.catchUp {
 			return ledger.CatchUp(ctx)
@@ -90,7 +90,7 @@ func (a *act) changeHalt(ctx context.Context, by int) (control.Status, error) {
 func (a *act) witnessCatchUp(ctx context.Context, halted, resumed control.Status) error {
 	began := time.Now()
 	for {
-		_, now, err := a.plan.Ledger(a.target.Chain()).Leader(ctx)
+		_, now, err := a.ledger().Leader(ctx)
 		if err != nil {
 			return err
 		}
@@ -131,6 +131,6 @@ func insist[Reply any](ctx context.Context, a *act, timeout time.Duration, comma
 func (a *act) leaderStatus() (status control.Status, found bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
-	_, status, err := a.plan.Ledger(a.target.Chain()).Leader(ctx)
+	_, status, err := a.ledger().Leader(ctx)
 	return status, err == nil
 }

@@ -5,15 +5,16 @@ import (
 	"sync"
 
 	"trestle.example/trestle/lab/adversary/poison"
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
-// poisonState has one proxy for each node that is poisoned, however many faults ask for it.
+// poisonState has the proxies of each node that is poisoned, however many faults ask for it. Each invents transfers for one route,
+// and stands in front of the one before.
 type poisonState struct {
 	mu      sync.Mutex
-	proxies map[scenario.Target]*poison.Proxy
+	proxies map[scenario.Target][]*poison.Proxy
 	holds   map[scenario.Target]int
 }
 
@@ -33,20 +34,33 @@ func poisonNode(ctx context.Context, a *act) (effect, error) {
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	if state.proxies == nil {
-		state.proxies, state.holds = map[scenario.Target]*poison.Proxy{}, map[scenario.Target]int{}
+		state.proxies, state.holds = map[scenario.Target][]*poison.Proxy{}, map[scenario.Target]int{}
 	}
 	if state.holds[a.target] == 0 {
-		proxy, err := poison.Start(ctx, honest, genesis.Deployment.Route(node.Chain.Outbound()))
-		if err != nil {
-			return effect{}, err
+		routes, front := []*network.Plan{a.plan}, honest
+		if node.Chain == protocol.Ashgrove {
+			routes = a.plan.Routes()
 		}
-		state.proxies[a.target], a.evidence["links"] = proxy, redirect(proxy.Address())
+		state.proxies[a.target] = nil
+		for _, route := range routes {
+			proxy, err := poison.Start(ctx, front, route.Deployment().Route(node.Chain.Outbound()))
+			if err != nil {
+				return effect{}, err
+			}
+			state.proxies[a.target], front = append(state.proxies[a.target], proxy), proxy.Address()
+		}
+		a.evidence["links"] = redirect(front)
 	}
 	state.holds[a.target]++
-	proxy := state.proxies[a.target]
+	proxies := state.proxies[a.target]
 	return effect{
 		witness: func() error {
-			a.evidence["transfers_invented"], a.evidence["replies_altered"] = proxy.Tally()
+			var invented, altered int64
+			for _, proxy := range proxies {
+				transfers, replies := proxy.Tally()
+				invented, altered = invented+int64(transfers), altered+int64(replies)
+			}
+			a.evidence["transfers_invented"], a.evidence["replies_altered"] = invented, altered
 			return nil
 		},
 		undo: func(context.Context) error {
@@ -54,7 +68,9 @@ func poisonNode(ctx context.Context, a *act) (effect, error) {
 			defer state.mu.Unlock()
 			if state.holds[a.target]--; state.holds[a.target] == 0 {
 				redirect(honest)
-				proxy.Close()
+				for _, proxy := range proxies {
+					proxy.Close()
+				}
 			}
 			return nil
 		},

@@ -13,12 +13,12 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/tools/admin"
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
 )
 
-// rotate does what `trestle admin rotate --send --wait` does, and then what the signer's operator does.
+// rotate does what `trestle admin rotate --send --wait` does on each route, and then what the signer's operator does.
 func rotate(ctx context.Context, a *act) (effect, error) {
 	a.governing.Lock()
 	defer a.governing.Unlock()
@@ -30,22 +30,36 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 	if err != nil {
 		return effect{}, err
 	}
-	fresh, install, err := a.plan.Rekey(a.process())
+	var processes []*supervisor.Process
+	for _, m := range a.plan.Targeted(a.target) {
+		processes = append(processes, a.supervisor.Process(m.Name))
+	}
+	fresh, install, err := a.plan.Rekey(processes...)
 	if err != nil {
 		return effect{}, err
 	}
 	old := keys.InMemory(oldKey).Address()
 	a.evidence["removed"], a.evidence["added"] = old, fresh
 
-	dial := func(ledger protocol.Side) *ethrpc.Quorum {
-		nodes := ethrpc.DialQuorum(genesis.Deployment.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
-		a.running.Go(func() { nodes.Watch(ctx, func() {}) })
-		return nodes
+	var bridges []admin.Bridge
+	for _, route := range a.plan.Routes() {
+		dial := func(ledger protocol.Side) *ethrpc.Quorum {
+			nodes := ethrpc.DialQuorum(route.Deployment().End(ledger).ChainID, network.URLs(route.Validators(ledger))...)
+			a.running.Go(func() { nodes.Watch(ctx, func() {}) })
+			return nodes
+		}
+		bridges = append(bridges, admin.NewBridge(route.Deployment(), dial(protocol.Ashgrove), dial(protocol.Brindle)))
 	}
-	bridge := admin.NewBridge(genesis.Deployment, dial(protocol.Ashgrove), dial(protocol.Brindle))
-	task := admin.Rotate(bridge[:], admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}})
+	rotation := admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}}
 	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, ReplacePending: true, Wait: true}
-	execute := func(ctx context.Context) (struct{}, error) { return struct{}{}, admin.Run(ctx, task, options) }
+	execute := func(ctx context.Context) (struct{}, error) {
+		for _, bridge := range bridges {
+			if err := admin.Run(ctx, admin.Rotate(bridge[:], rotation), options); err != nil {
+				return struct{}{}, err
+			}
+		}
+		return struct{}{}, nil
+	}
 	if _, err = insist(ctx, a, 5*time.Minute, execute); err != nil {
 		return effect{}, err
 	}
@@ -63,24 +77,26 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 		if _, err := execute(ctx); err != nil {
 			return struct{}{}, err
 		}
-		return struct{}{}, checkRemoved(ctx, bridge, old)
+		return struct{}{}, checkRemoved(ctx, bridges, old)
 	})
 	return effect{}, err
 }
 
 // checkRemoved looks deeper than any reorg that the bridge assumes.
-func checkRemoved(ctx context.Context, bridge admin.Bridge, signer common.Address) error {
-	for _, contract := range bridge[:] {
-		end := contract.Reader()
-		head, headErr := end.RPC.Head(ctx)
-		latest, latestErr := end.Status(ctx, head.Hash)
-		final, finalErr := end.Final(ctx, head, latest.Finality().Current[0])
-		status, err := end.Status(ctx, final.Hash)
-		if err = cmp.Or(headErr, latestErr, finalErr, err); err != nil {
-			return err
-		}
-		if slices.Contains(status.Signers, signer) {
-			return fmt.Errorf("%s's removal of the old key is not final", contract.Side)
+func checkRemoved(ctx context.Context, bridges []admin.Bridge, signer common.Address) error {
+	for _, bridge := range bridges {
+		for _, contract := range bridge[:] {
+			end := contract.Reader()
+			head, headErr := end.RPC.Head(ctx)
+			latest, latestErr := end.Status(ctx, head.Hash)
+			final, finalErr := end.Final(ctx, head, latest.Finality().Current[0])
+			status, err := end.Status(ctx, final.Hash)
+			if err = cmp.Or(headErr, latestErr, finalErr, err); err != nil {
+				return err
+			}
+			if slices.Contains(status.Signers, signer) {
+				return fmt.Errorf("%s's removal of the old key is not final", contract.Side)
+			}
 		}
 	}
 	return nil

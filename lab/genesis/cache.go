@@ -31,7 +31,7 @@ func UserCache() Cache {
 
 // with calls use with a folder that holds the users' state, which it builds unless it has it.
 func (c Cache) with(ctx context.Context, u users, use func(dir string) error) error {
-	shelf := filepath.Join(string(c), u.chain.String())
+	shelf := filepath.Join(string(c), u.ledger)
 	if err := os.MkdirAll(shelf, 0o750); err != nil {
 		return fmt.Errorf("open the genesis cache: %w", err)
 	}

@@ -1,4 +1,4 @@
-// Package genesis works out the opening state of the two stand-in ledgers.
+// Package genesis works out the opening state of the stand-in ledgers.
 //
 // A state has two layers. The users, who may be millions, are written straight into storage, and cached. The
 // contracts go on top, deployed by running their real constructors with the keys of one network. The same Spec
@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -44,21 +43,10 @@ const (
 // cacheFrom is the number of users from which their state is worth caching.
 const cacheFrom = 20_000
 
-// deployer has no key, and is the same for every network, so the contracts' addresses are too.
-var deployer = common.BytesToAddress(crypto.Keccak256([]byte("trestle-lab deployer")))
-
-// Deployment is where the bridge is, on every lab network.
-var Deployment = evmtest.Deployment(deployer, 7_001, 7_002)
-
-// Address is where one of a ledger's contracts is, for those that Deployment leaves out.
-func Address(chain protocol.Side, part bridge.Part) common.Address {
-	return evmtest.Layout(deployer, chain).Address(part)
-}
-
 // coin is what every funded account has for gas.
 var coin = new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil)
 
-// Parties are the accounts that a network has keys for. The admin and the guardian each act through an Executor.
+// Parties are the accounts that one route has keys for. The admin and the guardian each act through an Executor.
 type Parties struct {
 	Admin    common.Address // also collects the fees, which are zero
 	Guardian common.Address
@@ -75,9 +63,10 @@ type Parties struct {
 
 // Spec is all that decides a network's opening state.
 type Spec struct {
+	// Schedule is that of the route whose ledger is to be written. Any route's gives the same Ashgrove.
 	Schedule *scenario.Schedule
-	Parties  Parties
-	Timelock uint32 // seconds; zero for the lab's default
+	Parties  []Parties // by route
+	Timelock uint32    // seconds; zero for the lab's default
 	// HasPreviousEnds is as in evmtest.Chain.
 	HasPreviousEnds bool
 	// Root is the repository's folder, from which a scenario with USDC gets that token's code.
@@ -111,27 +100,46 @@ func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache 
 		defer os.RemoveAll(scratch)
 		cache = Cache(scratch)
 	}
-	return cache.with(ctx, usersOf(s.Schedule.Scenario, chain, opening), func(base string) error {
+	return cache.with(ctx, usersOf(s.Schedule, chain, opening), func(base string) error {
 		_, err := statedir.Extend(base, dir, contracts)
 		return err
 	})
 }
 
+// on lists the specs of the routes that have contracts on one of this route's ledgers.
+func (s Spec) on(chain protocol.Side) (routes []Spec) {
+	if chain == protocol.Brindle {
+		return []Spec{s}
+	}
+	for _, s.Schedule = range s.Schedule.Routes() {
+		routes = append(routes, s)
+	}
+	return routes
+}
+
+func (s Spec) route() Route     { return Route(s.Schedule.Scenario.Route()) }
+func (s Spec) parties() Parties { return s.Parties[s.route()] }
+
 // contracts returns the layer that goes over the users: the contracts, and the parties' coin.
 func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.GenesisAlloc, error) {
-	end := Deployment.End(chain)
+	end, routes := s.route().Deployment().End(chain), s.on(chain)
 	token, setup, err := s.setup(chain, opening.Refused)
 	if err != nil {
 		return nil, err
 	}
 	ledger := evmtest.NewChain(end.ChainID, new(time.Unix(0, 0)))
 	ledger.HasPreviousEnds = s.HasPreviousEnds
-	if err := ledger.Deploy(Deployment.Route(chain.Outbound()), deployer, s.Parties.Issuer, s.settings(chain), setup...); err != nil {
-		return nil, err
+	for _, spec := range routes {
+		deployment := spec.route().Deployment()
+		if err := ledger.Deploy(deployment.Route(chain.Outbound()), spec.route().deployer(), s.parties().Issuer, spec.settings(chain), setup...); err != nil {
+			return nil, err
+		}
+		ledger.Book(deployment.End(chain).Custodian)
+		setup = nil
 	}
 	world, supply := ledger.Tip().State, layoutOf(s.Schedule.Scenario, chain).Supply
 	world.SetState(token, supply, word(world.GetState(token, supply).Big().Uint64()+opening.Supply))
-	ledger.Book(end.Custodian)
+	ledger.Book(end.Custodian) // A mint's books follow the supply.
 	alloc, err := dump(ledger.Tip().State)
 	if err != nil {
 		return nil, err
@@ -139,24 +147,26 @@ func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.Ge
 	// USDC takes the stand-in's address, so that every network has the same deployment file.
 	account := alloc[token]
 	delete(alloc, token)
+	for _, spec := range routes {
+		delete(alloc, spec.route().dollar())
+		p := spec.parties()
+		for _, party := range slices.Concat([]common.Address{p.Admin, p.Guardian, p.Issuer, p.Monitor}, p.Coordinators, p.Senders, p.Wallets) {
+			alloc[party] = types.Account{Balance: coin}
+		}
+		if spec.Schedule.Scenario.Flooded(chain) > 0 {
+			alloc[scenario.Flooder] = types.Account{Nonce: 1, Code: flood.Code(spec.route().Deployment().End(chain).Bridge)}
+		}
+	}
 	alloc[end.Token] = account
-
-	p := s.Parties
-	for _, party := range slices.Concat([]common.Address{p.Admin, p.Guardian, p.Issuer, p.Monitor}, p.Coordinators, p.Senders, p.Wallets) {
-		alloc[party] = types.Account{Balance: coin}
-	}
-	if s.Schedule.Scenario.Flooded(chain) > 0 {
-		alloc[scenario.Flooder] = types.Account{Nonce: 1, Code: flood.Code(end.Bridge)}
-	}
 	return alloc, nil
 }
 
 // setup returns the transactions that follow the constructors, and the token that the users are to hold.
 func (s Spec) setup(chain protocol.Side, refused []common.Address) (token common.Address, txs []evmtest.Tx, _ error) {
-	end := Deployment.End(chain)
+	end := s.route().Deployment().End(chain)
 	if chain == protocol.Brindle {
 		for _, recipient := range refused {
-			txs = append(txs, evmtest.Tx{From: Address(chain, bridge.AdminPart), To: end.Custodian, Data: bridge.Mint.PackSetRefused(recipient, true)})
+			txs = append(txs, evmtest.Tx{From: s.route().Address(chain, bridge.AdminPart), To: end.Custodian, Data: bridge.Mint.PackSetRefused(recipient, true)})
 		}
 		return end.Token, txs, nil
 	}
@@ -169,21 +179,23 @@ func (s Spec) setup(chain protocol.Side, refused []common.Address) (token common
 	if err != nil {
 		return token, nil, err
 	}
-	token, creation := contracts.USDC(s.Parties.Issuer, uint64(len(txs)))
+	token, creation := contracts.USDC(s.parties().Issuer, uint64(len(txs)))
 	for _, tx := range creation {
-		txs = append(txs, tx.From(s.Parties.Issuer))
+		txs = append(txs, tx.From(s.parties().Issuer))
 	}
 	return token, append(txs, s.issue(token, refused)...), nil
 }
 
-// issue returns the issuer's calls of a dollar token, which fund the Escrow and the wallets, and fill the blocklist.
+// issue returns the issuer's calls of a dollar token, which fund the Escrows and the wallets, and fill the blocklist.
 func (s Spec) issue(token common.Address, blocked []common.Address) (txs []evmtest.Tx) {
 	dollar := bindings.NewDollarToken()
-	call := func(input []byte) { txs = append(txs, evmtest.Tx{From: s.Parties.Issuer, To: token, Data: input}) }
-	if backing := s.Schedule.Opening(protocol.Brindle).Supply; backing > 0 { // USDC refuses to mint nothing.
-		call(dollar.PackMint(Deployment.Ashgrove.Custodian, new(big.Int).SetUint64(backing)))
+	call := func(input []byte) { txs = append(txs, evmtest.Tx{From: s.parties().Issuer, To: token, Data: input}) }
+	for _, spec := range s.on(protocol.Ashgrove) {
+		if backing := spec.Schedule.Opening(protocol.Brindle).Supply; backing > 0 { // USDC refuses to mint nothing.
+			call(dollar.PackMint(spec.route().Deployment().Ashgrove.Custodian, new(big.Int).SetUint64(backing)))
+		}
 	}
-	for _, wallet := range s.Parties.Wallets {
+	for _, wallet := range s.parties().Wallets {
 		call(dollar.PackMint(wallet, big.NewInt(WalletDollars*scenario.Unit)))
 	}
 	for _, account := range blocked {
@@ -193,7 +205,7 @@ func (s Spec) issue(token common.Address, blocked []common.Address) (txs []evmte
 }
 
 func (s Spec) settings(chain protocol.Side) bridge.Settings {
-	p, settings := s.Parties, bridge.DefaultSettings(chain)
+	p, settings := s.parties(), bridge.DefaultSettings(chain)
 	settings.Caps, settings.Minimum = Caps(s.Schedule.Scenario, chain), scenario.FloodAmount
 	settings.Signers, settings.Threshold = p.Signers, uint8(len(p.Signers)/2+1)
 	settings.Admin, settings.Guardian, settings.FeeRecipient, settings.Monitors = p.Admin, p.Guardian, p.Admin, []common.Address{p.Monitor}

@@ -40,7 +40,7 @@ func spec(text string) Spec {
 	parties := Parties{Admin: common.Address{1}, Guardian: common.Address{9}, Issuer: common.Address{2}, Monitor: common.Address{3}, Wallets: []common.Address{{4}}}
 	parties.Signers = []common.Address{{15}, {11}, {14}, {12}, {13}}
 	parties.Coordinators = []common.Address{{21}, {22}}
-	return Spec{Schedule: must.Get(scenario.Parse("test", []byte(text))).Schedule(), Parties: parties, Root: "../.."}
+	return Spec{Schedule: must.Get(scenario.Parse("test", []byte(text))).Schedule(), Parties: []Parties{parties}, Root: "../.."}
 }
 
 // onLedger writes a ledger's genesis, and gives check a chain on it.
@@ -115,13 +115,13 @@ func TestExecutorsHoldTheRolesAndTheCoordinatorsAreListed(t *testing.T) {
 	s, at := spec(traffic), func(part bridge.Part) common.Address { return Address(protocol.Brindle, part) }
 	onLedger(t, s, protocol.Brindle, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
 		roles := must.Get(bridge.Governance.UnpackStatus(view(ledger, at(bridge.GovernancePart), bridge.Governance.PackStatus())))
-		for executor, owner := range map[common.Address]common.Address{roles.Admin: s.Parties.Admin, roles.Guardian: s.Parties.Guardian} {
+		for executor, owner := range map[common.Address]common.Address{roles.Admin: s.Parties[0].Admin, roles.Guardian: s.Parties[0].Guardian} {
 			if got := common.BytesToAddress(view(ledger, executor, bridge.Executor.PackOwner())); got != owner {
 				t.Errorf("the role of %s is held for %s", owner, got)
 			}
 		}
 		listed := must.Get(bridge.Slot.UnpackCoordinators(view(ledger, at(bridge.SlotPart), bridge.Slot.PackCoordinators())))
-		if !slices.Equal(listed, s.Parties.Coordinators) {
+		if !slices.Equal(listed, s.Parties[0].Coordinators) {
 			t.Errorf("the Slot lists %s", listed)
 		}
 	})
@@ -136,7 +136,7 @@ func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
 			for i, batch := range []int{1, 2, 60, 500, 0} { // The flooder has no tokens left for the last.
 				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
 				input := calls.Input(Deployment.Route(chain.Outbound()))
-				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties.Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
+				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties[0].Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
 				if (receipt.Err != nil) != (i == 4) {
 					t.Errorf("flood %d on %s: %v", i+1, chain, receipt.Err)
 				}

@@ -49,29 +49,53 @@ func entrySlot(slot common.Hash, key common.Address) common.Hash {
 // users is the large part of a ledger's opening state. It depends on no key that a network generates.
 type users struct {
 	chain    protocol.Side
+	ledger   string
+	at       common.Address // the token's
 	token    layout
 	balances map[common.Address]uint64
 	// withCoin are the only users who hold any for gas. If it is nil, all do.
 	withCoin []common.Address
+	// approvals are the allowances for the Vaults of the further routes, which only their depositors have.
+	approvals []approval
 }
 
+type approval struct{ owner, vault common.Address }
+
 // usersOf gives coin to everyone, unless there is a gateway. Its customers hold none.
-func usersOf(s *scenario.Scenario, chain protocol.Side, opening scenario.Opening) users {
-	u := users{chain: chain, token: layoutOf(s, chain), balances: opening.Balances}
+func usersOf(schedule *scenario.Schedule, chain protocol.Side, opening scenario.Opening) users {
+	s := schedule.Scenario
+	u := users{chain: chain, ledger: s.LedgerName(chain), at: Route(s.Route()).Deployment().End(chain).Token, token: layoutOf(s, chain), balances: opening.Balances}
 	if s.HasGateway() {
 		u.withCoin = opening.Senders
+	}
+	if chain == protocol.Ashgrove {
+		for _, route := range schedule.Routes()[1:] {
+			u.approvals = append(u.approvals, approvalsOf(route)...)
+		}
 	}
 	return u
 }
 
-// accounts gives each user any coin, its tokens and, on Ashgrove, an unlimited allowance for the vault.
+func approvalsOf(route *scenario.Schedule) (all []approval) {
+	vault, owners := Route(route.Scenario.Route()).Deployment().Ashgrove.Bridge, []common.Address{route.Scenario.TreasuryUser().Address()}
+	for _, deposit := range route.Transfers[protocol.Ashgrove] {
+		owners = append(owners, deposit.From)
+	}
+	slices.SortFunc(owners, common.Address.Cmp)
+	for _, owner := range slices.Compact(owners) {
+		all = append(all, approval{owner, vault})
+	}
+	return all
+}
+
+// accounts gives each user any coin, its tokens and, on Ashgrove, an unlimited allowance for Brindle's Vault.
 func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 	return func(yield func(common.Address, types.Account) bool) {
 		storage := make(map[common.Hash]common.Hash, 2*len(u.balances))
 		for user, balance := range u.balances {
 			storage[u.token.Slot(user)] = u.token.Word(balance)
 			if u.chain == protocol.Ashgrove {
-				storage[entrySlot(entrySlot(u.token.allowances, user), Deployment.End(u.chain).Bridge)] = common.MaxHash
+				storage[entrySlot(entrySlot(u.token.allowances, user), Deployment.Ashgrove.Bridge)] = common.MaxHash
 			}
 			if u.withCoin == nil && !yield(user, types.Account{Balance: coin}) {
 				return
@@ -82,7 +106,10 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 				return
 			}
 		}
-		yield(Deployment.End(u.chain).Token, types.Account{Nonce: 1, Storage: storage})
+		for _, a := range u.approvals {
+			storage[entrySlot(entrySlot(u.token.allowances, a.owner), a.vault)] = common.MaxHash
+		}
+		yield(u.at, types.Account{Nonce: 1, Storage: storage})
 	}
 }
 
@@ -91,11 +118,13 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 func (u users) fingerprint() string {
 	digest := sha256.New()
 	_, _ = fmt.Fprint(digest, statedir.SystemContracts)
-	for address, account := range (users{u.chain, u.token, map[common.Address]uint64{{}: 1}, u.withCoin}).accounts() {
+	sample := u
+	sample.balances = map[common.Address]uint64{{}: 1}
+	for address, account := range sample.accounts() {
 		_, _ = fmt.Fprint(digest, address, account)
 	}
 	for _, user := range slices.SortedFunc(maps.Keys(u.balances), common.Address.Cmp) {
 		digest.Write(binary.BigEndian.AppendUint64(user[:], u.balances[user]))
 	}
-	return fmt.Sprintf("%s-%s", u.chain, hex.EncodeToString(digest.Sum(nil)[:12]))
+	return fmt.Sprintf("%s-%s", u.ledger, hex.EncodeToString(digest.Sum(nil)[:12]))
 }

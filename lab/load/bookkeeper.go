@@ -121,7 +121,7 @@ func (b *bookkeeper) trail(ctx context.Context, isOver func() bool) error {
 func (b *bookkeeper) list(ctx context.Context, age time.Duration) error {
 	for ; b.due < len(b.requests) && b.requests[b.due].At <= time.Since(b.start); b.due++ {
 		r := &b.requests[b.due]
-		b.unlisted[record.Key(r.chain, r.index)] = r
+		b.unlisted[b.key(r)] = r
 	}
 	for {
 		var got page

@@ -33,11 +33,12 @@ const (
 
 // company is the load that goes through the gateway: one HTTP request for each transfer.
 type company struct {
-	schedule *scenario.Schedule
-	replicas *replicas
-	windows  *windows
-	requests []request     // in order of time
-	answered chan struct{} // is closed once every request and every copy has been
+	schedule   *scenario.Schedule
+	deployment protocol.Deployment
+	replicas   *replicas
+	windows    *windows
+	requests   []request     // in order of time
+	answered   chan struct{} // is closed once every request and every copy has been
 	// events is by idempotency key, and nil unless the scenario follows them.
 	events map[string]*record.Events
 
@@ -61,7 +62,7 @@ type request struct {
 }
 
 func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *company {
-	c := &company{schedule: schedule, replicas: newReplicas(urls, apiKey), windows: newWindows(), answered: make(chan struct{})}
+	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKey), windows: newWindows(), answered: make(chan struct{})}
 	type position struct {
 		*scenario.Transfer
 		chain protocol.Side
@@ -95,7 +96,7 @@ func (c *company) signAll(validBefore time.Time) {
 		signers.Go(func() {
 			for i := range part {
 				if r := &part[i]; r.chain == protocol.Brindle {
-					r.sign(validBefore)
+					c.sign(r, validBefore)
 				}
 			}
 		})
@@ -116,7 +117,7 @@ func (c *company) run(ctx context.Context, start time.Time) {
 				return
 			}
 			if r.chain == protocol.Brindle && r.ToRefused {
-				r.sign(start.Add(max(c.schedule.Scenario.Duration.Duration, time.Since(start)) + refusedLife))
+				c.sign(r, start.Add(max(c.schedule.Scenario.Duration.Duration, time.Since(start))+refusedLife))
 			}
 			body := c.body(r)
 			if r.Repeated {
@@ -147,7 +148,7 @@ func (c *company) body(r *request) []byte {
 		asked.Speed = payments.Instant
 	}
 	if r.chain == protocol.Brindle {
-		asked = payments.Request{Order: r.order()}
+		asked = payments.Request{Order: c.order(r)}
 	}
 	body, err := json.Marshal(asked)
 	if err != nil {
@@ -156,19 +157,21 @@ func (c *company) body(r *request) []byte {
 	return body
 }
 
-func (r *request) sign(validBefore time.Time) {
+func (c *company) key(r *request) string { return record.Key(c.schedule.Scenario, r.chain, r.index) }
+
+func (c *company) sign(r *request, validBefore time.Time) {
 	r.validBefore = validBefore
-	raw, err := crypto.Sign(r.order().Digest(genesis.Deployment).Bytes(), r.Sender.Key())
+	raw, err := crypto.Sign(c.order(r).Digest(c.deployment).Bytes(), r.Sender.Key())
 	if err != nil {
 		panic(err) // the digest and the key are ours
 	}
 	r.signature = protocol.NewSignature([crypto.SignatureLength]byte(raw))
 }
 
-func (r *request) order() *client.Authorization {
+func (c *company) order(r *request) *client.Authorization {
 	return &client.Authorization{
 		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number),
-		From:  r.From, ValidBefore: uint64(r.validBefore.Unix()), Bridge: genesis.Deployment.Brindle.Bridge, Signature: r.signature[:],
+		From:  r.From, ValidBefore: uint64(r.validBefore.Unix()), Bridge: c.deployment.Brindle.Bridge, Signature: r.signature[:],
 	}
 }
 
@@ -176,7 +179,7 @@ func (r *request) order() *client.Authorization {
 func (c *company) send(ctx context.Context, start time.Time, r *request, body []byte, replica int) {
 	c.change(func() { r.attempts++ })
 	got, ok := c.replicas.insist(ctx, call{
-		method: http.MethodPost, path: "/v1/payments", key: record.Key(r.chain, r.index), body: body, patience: acceptPatience, replica: replica,
+		method: http.MethodPost, path: "/v1/payments", key: c.key(r), body: body, patience: acceptPatience, replica: replica,
 		failed: func(err error) { c.change(func() { r.attempts, r.lastError = r.attempts+1, err.Error() }) },
 	})
 	if !ok {

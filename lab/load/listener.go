@@ -20,7 +20,7 @@ func (c *company) expectEvents() {
 	for i := range c.requests {
 		r := &c.requests[i]
 		r.exchange.Events = &record.Events{}
-		c.events[record.Key(r.chain, r.index)] = r.exchange.Events
+		c.events[c.key(r)] = r.exchange.Events
 	}
 }
 

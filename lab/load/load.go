@@ -37,7 +37,7 @@ const (
 	maxBatch    = 250
 )
 
-// Generator offers one schedule to both ledgers. It is safe for concurrent use.
+// Generator offers one route's schedule to both of its ledgers. It is safe for concurrent use.
 type Generator struct {
 	schedule *scenario.Schedule
 	streams  [2]*stream
@@ -54,16 +54,16 @@ type stream struct {
 	tracker *tracker
 }
 
-// New prepares the load, which goes to the plan's validators and gateways.
+// New prepares the load, which goes to the validators and gateways of the schedule's route.
 func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
-	g := &Generator{schedule: schedule}
+	g, plan := &Generator{schedule: schedule}, plan.On(schedule.Scenario.Route())
 	if urls := plan.GatewayURLs(); len(urls) > 0 {
 		g.company = newCompany(schedule, urls, plan.APIKey)
 	}
 	for _, chain := range protocol.Sides {
 		nodes, err := dial(network.URLs(plan.Validators(chain)))
 		if err != nil {
-			return nil, fmt.Errorf("load on %s: %w", chain, err)
+			return nil, fmt.Errorf("load on %s: %w", schedule.Scenario.LedgerName(chain), err)
 		}
 		var direct []scenario.Transfer
 		for _, t := range schedule.Transfers[chain] {

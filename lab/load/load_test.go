@@ -31,7 +31,7 @@ type rig struct {
 	*testing.T
 	*network.Network
 	load    *load.Generator
-	checker *checker.Checker
+	checker checker.Routes
 }
 
 func newRig(t *testing.T, validators, apps int, duration time.Duration, faults ...scenario.Fault) *rig {
@@ -43,7 +43,7 @@ func newRig(t *testing.T, validators, apps int, duration time.Duration, faults .
 
 	schedule := s.Schedule()
 	r.load = must.Get(load.New(schedule, r.Plan))
-	r.checker = checker.New(schedule, run.CheckerSetup(r.Plan))
+	r.checker = checker.New(schedule, run.CheckerSetups(r.Plan)...)
 	return r
 }
 
@@ -86,7 +86,7 @@ func (r *rig) finish() (*checker.Report, record.Record) {
 
 func (r *rig) await(chain protocol.Side, holds func(checker.TransferCounts) bool) (flow checker.TransferCounts) {
 	networktest.Eventually(r, func() error {
-		if flow = r.checker.Progress()[chain]; !holds(flow) {
+		if flow = r.checker[0].Progress()[chain]; !holds(flow) {
 			return fmt.Errorf("%s is at %s", chain, flow)
 		}
 		return nil
@@ -114,7 +114,7 @@ func TestLoadGetsThroughReorgsAndFailingValidators(t *testing.T) {
 		}
 	}
 	path := filepath.Join(t.TempDir(), "sent.csv")
-	must.NoError(t, sent.Write(path))
+	must.NoError(t, sent.Write(path, r.Scenario))
 	if rows := strings.Count(string(must.Get(os.ReadFile(path))), "\n") - 1; rows != report.Deposits.Scheduled+report.Burns.Scheduled {
 		t.Errorf("the record has %d rows", rows)
 	}

@@ -22,9 +22,10 @@ const (
 
 // replicas is a plain HTTP client of the gateway. The product's own would hide the attempts that the record is for.
 type replicas struct {
-	pair   [2]replica // the same one twice, if there is no other
-	apiKey string
-	http   *http.Transport
+	all      []replica     // the same one twice, if there is no other
+	inFlight chan struct{} // to all of them together
+	apiKey   string
+	http     *http.Transport
 }
 
 type replica struct {
@@ -34,9 +35,10 @@ type replica struct {
 
 func newReplicas(urls []string, apiKey string) *replicas {
 	r := &replicas{apiKey: apiKey, http: &http.Transport{MaxIdleConnsPerHost: 2 * replicaConnections, DisableCompression: true}}
-	for i := range r.pair {
-		r.pair[i] = replica{urls[i%len(urls)], make(chan struct{}, replicaConnections)}
+	for i := range max(len(urls), 2) {
+		r.all = append(r.all, replica{urls[i%len(urls)], make(chan struct{}, replicaConnections)})
 	}
+	r.inFlight = make(chan struct{}, len(r.all)*replicaConnections)
 	return r
 }
 
@@ -45,7 +47,7 @@ type call struct {
 	method, path, key string
 	body              []byte
 	patience          time.Duration // with each attempt
-	replica           int           // to try first; taken modulo two
+	replica           int           // to try first; taken modulo their number
 	failed            func(error)   // is told why an attempt must be repeated
 }
 
@@ -57,16 +59,17 @@ type answer struct {
 
 func (a answer) String() string { return fmt.Sprintf("%d %s", a.status, bytes.TrimSpace(a.body)) }
 
-// insist repeats a call that gets no answer, a 429 or a 5xx: at once at the other replica, and then ever more slowly.
+// insist repeats a call that gets no answer, a 429 or a 5xx: at once at the next replica, and then ever more slowly.
 // It returns false if ctx ends first.
 func (r *replicas) insist(ctx context.Context, c call) (answer, bool) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, firstBackoff), longestBackoff) {
-		at, ok := r.acquire(ctx, c.replica%len(r.pair))
+		at, ok := r.acquire(ctx, c.replica)
 		if !ok {
 			return answer{}, false
 		}
-		got, err := r.attempt(ctx, r.pair[at].url, c)
-		<-r.pair[at].inFlight
+		got, err := r.attempt(ctx, r.all[at].url, c)
+		<-r.all[at].inFlight
+		<-r.inFlight
 		if err == nil || ctx.Err() != nil {
 			got.replica = at
 			return got, err == nil
@@ -83,17 +86,16 @@ func (r *replicas) insist(ctx context.Context, c call) (answer, bool) {
 // acquire takes a connection to the preferred replica, or else whichever is free first.
 func (r *replicas) acquire(ctx context.Context, preferred int) (int, bool) {
 	select {
-	case r.pair[preferred].inFlight <- struct{}{}:
-		return preferred, true
-	default:
-	}
-	select {
-	case r.pair[0].inFlight <- struct{}{}:
-		return 0, true
-	case r.pair[1].inFlight <- struct{}{}:
-		return 1, true
+	case r.inFlight <- struct{}{}:
 	case <-ctx.Done():
 		return 0, false
+	}
+	for at := preferred; ; at++ { // Some replica has a connection to spare.
+		select {
+		case r.all[at%len(r.all)].inFlight <- struct{}{}:
+			return at % len(r.all), true
+		default:
+		}
 	}
 }
 

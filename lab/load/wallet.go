@@ -78,7 +78,7 @@ type wallet struct {
 }
 
 func newWallet(s *scenario.Scenario, chain protocol.Side) wallet {
-	end := genesis.Deployment.End(chain)
+	end := genesis.Route(s.Route()).Deployment().End(chain)
 	return wallet{chain, types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID)), end.Bridge, s.Ledger(chain).ExtraGas()}
 }
 

@@ -21,12 +21,11 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )
 
 // ClientFile is the path of the config for trestle's client commands. Its key is the first wallet's.
-func (p *Plan) ClientFile() string { return p.path(clientFile) }
+func (p *Plan) ClientFile() string { return p.path(p.clientFile()) }
 
 // declared says of a lone URL that it is one node, as all of the lab's are.
 func declared(urls []string) []string {
@@ -36,8 +35,10 @@ func declared(urls []string) []string {
 	return urls
 }
 
-func (p *Plan) clientFile() client.File {
-	file := client.File{DeploymentFile: deploymentFile, Config: client.Config{Signers: URLs(p.WithRole(Signer))}}
+func (p *Plan) clientFile() string { return p.Own("client") + ".toml" }
+
+func (p *Plan) clientConfig() client.File {
+	file := client.File{DeploymentFile: p.deploymentFile(), Config: client.Config{Signers: URLs(p.WithRole(Signer))}}
 	for chain, urls := range []*[]string{&file.Ashgrove.URLs, &file.Brindle.URLs} {
 		for _, url := range p.Sockets(protocol.Side(chain)) {
 			*urls = append(*urls, url+p.nodePath())
@@ -70,7 +71,7 @@ var executors = map[string]bridge.Part{AdminKey: bridge.AdminPart, GuardianKey: 
 
 // Command is Transact for a call that needs the role of AdminKey or GuardianKey. It goes through that key's Executor.
 func (p *Plan) Command(ctx context.Context, keyName string, on protocol.Side, to common.Address, data []byte) error {
-	executor := genesis.Address(on, executors[keyName])
+	executor := p.contracts().Address(on, executors[keyName])
 	node, err := p.dialCurrent(ctx, on)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package network
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/adversary/flood"
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
@@ -28,28 +28,27 @@ type edge struct{ client, server, listen, target string }
 // collects are exactly the connections that the network makes.
 type wiring struct {
 	*Plan
-	configs  map[string]any
-	edges    []edge
-	nextPort int
+	configs map[string]any
+	edges   []edge
+	ports   portDealer
 
-	gatewayURLs []string
-	kmsPort     int // zero without a KMS
+	gatewayURLs [][]string // by route
+	kmsPort     int        // zero without a KMS
 }
 
+// wire builds each config with the plan as that member's route sees it.
 func (p *Plan) wire() *wiring {
-	members := p.Members()
-	last := members[len(members)-1]
-	w := &wiring{Plan: p, configs: map[string]any{}, nextPort: last.firstPort + int(last.portCount())}
+	members, ports := p.layOut()
+	w := &wiring{configs: map[string]any{}, ports: ports}
 	if p.Scenario.HasKMS() {
-		w.kmsPort = w.nextPort
-		w.nextPort++
+		w.kmsPort = w.ports.take(1)
 	}
 	for _, m := range members {
+		w.Plan = p.On(m.Route)
 		w.configs[m.Name] = configBuilders[m.Role](w, m)
 	}
-	w.gatewayURLs = w.dialAll(customers, p.WithRole(Gateway))
-	if w.nextPort > p.FirstPort+PortsPerNetwork {
-		panic("the network has outgrown PortsPerNetwork")
+	for _, w.Plan = range p.Routes() {
+		w.gatewayURLs = append(w.gatewayURLs, w.dialAll(customers, w.WithRole(Gateway)))
 	}
 	return w
 }
@@ -71,8 +70,7 @@ func (w *wiring) dial(client, server Member, port Port) string {
 	if !w.Linked || w.isSparedLinks(server) {
 		return server.Address(port)
 	}
-	listen := net.JoinHostPort(loopback, strconv.Itoa(w.nextPort))
-	w.nextPort++
+	listen := net.JoinHostPort(loopback, strconv.Itoa(w.ports.take(1)))
 	w.edges = append(w.edges, edge{client: client.Name, server: server.Name, listen: listen, target: server.Address(port)})
 	return listen
 }
@@ -89,16 +87,16 @@ func shared(elements ...string) string {
 
 func (w *wiring) nodeConfig(m Member) any {
 	rules, parties := w.Scenario.Ledger(m.Chain), w.parties()
-	exempt := slices.DeleteFunc(slices.Concat(parties.Senders, parties.Coordinators, parties.Signers), func(account common.Address) bool {
+	exempt := slices.DeleteFunc(w.ownAccounts(), func(account common.Address) bool {
 		return rules.DropAdmin && (account == parties.Admin || account == parties.Guardian)
 	})
 	config := ledger.Config{
 		ID:           m.Name,
 		DataDir:      dataDir,
-		GenesisDir:   shared(genesisDir, m.Chain.String()),
+		GenesisDir:   shared(genesisDir, w.Scenario.LedgerName(m.Chain)),
 		ControlToken: w.ControlToken,
 		Listen:       ledger.Listen{RPC: w.listen(m, PublicPort), Control: w.listen(m, ControlPort)},
-		Chain:        ledger.Chain{ID: genesis.Deployment.End(m.Chain).ChainID, BlockTime: service.Duration{Duration: rules.BlockTime.Duration}},
+		Chain:        ledger.Chain{ID: w.Deployment().End(m.Chain).ChainID, BlockTime: service.Duration{Duration: rules.BlockTime.Duration}},
 		Provider:     ledger.Provider(w.Scenario.Providers),
 		Reorgs: ledger.Reorgs{
 			Every:  service.Duration{Duration: rules.ReorgEvery.Duration},
@@ -129,7 +127,7 @@ func (w *wiring) nodeConfig(m Member) any {
 // block and a transaction have room for the scenario's largest flood.
 func (p *Plan) GasLimits(chain protocol.Side) (block, tx uint64) {
 	block, tx = ledger.DefaultGasLimit, ledger.DefaultMaxTxGas
-	for _, f := range p.Scenario.Floods(chain) {
+	for _, f := range p.Scenario.On(p.Scenario.RouteOf(p.Scenario.LedgerName(chain))).Floods(chain) {
 		block, tx = max(block, flood.Of(f).Gas()+ledger.DefaultGasLimit/2), max(tx, flood.Of(f).Gas())
 	}
 	rules := p.Scenario.Ledger(chain)
@@ -151,7 +149,7 @@ func (p *Plan) nodePath() string {
 // checkBlockTime says early what every node of the ledger would say on reading its config.
 func checkBlockTime(s *scenario.Scenario, chain protocol.Side) error {
 	if blockTime := s.Ledger(chain).BlockTime.Duration; blockTime < time.Second || blockTime%time.Second != 0 {
-		return fmt.Errorf("%s's block time is %s: it must be whole seconds, because block timestamps are", chain, blockTime)
+		return fmt.Errorf("%s's block time is %s: it must be whole seconds, because block timestamps are", s.LedgerName(chain), blockTime)
 	}
 	return nil
 }
@@ -163,12 +161,17 @@ func (p *Plan) writeConfigs() error {
 			return err
 		}
 	}
-	if err := writeTOML(p.ClientFile(), p.clientFile()); err != nil {
-		return err
+	for _, route := range p.Routes() {
+		deployment := route.Deployment()
+		deployment.Ashgrove.Labels, deployment.Brindle.Labels = p.Labels[protocol.Ashgrove], p.Labels[protocol.Brindle]
+		if route.Scenario.Route() > 0 {
+			deployment.Brindle.Labels = protocol.Labels{Name: route.Scenario.RouteName()}
+		}
+		if err := errors.Join(writeTOML(route.ClientFile(), route.clientConfig()), writeTOML(route.DeploymentFile(), deployment)); err != nil {
+			return err
+		}
 	}
-	deployment := genesis.Deployment
-	deployment.Ashgrove.Labels, deployment.Brindle.Labels = p.Labels[protocol.Ashgrove], p.Labels[protocol.Brindle]
-	return writeTOML(p.DeploymentFile(), deployment)
+	return nil
 }
 
 func writeTOML(path string, value any) error {

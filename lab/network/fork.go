@@ -26,13 +26,15 @@ func (p *Plan) fork(side protocol.Side) chain.Fork {
 
 // ScheduleForks gives each ledger that has a fork_at the time of its fork, counted from start.
 func (p *Plan) ScheduleForks(ctx context.Context, start time.Time) error {
-	for _, side := range protocol.Sides {
-		if p.fork(side) != chain.AmsterdamLater {
-			continue
-		}
-		at := start.Add(p.Scenario.Ledger(side).ForkAt.Duration)
-		if _, err := p.Ledger(side).ScheduleFork(ctx, uint64(at.Unix())); err != nil {
-			return fmt.Errorf("schedule the fork of %s: %w", p.Scenario.LedgerName(side), err)
+	for _, route := range p.Routes() {
+		for _, side := range route.Scenario.Sides() {
+			if route.fork(side) != chain.AmsterdamLater {
+				continue
+			}
+			at := start.Add(route.Scenario.Ledger(side).ForkAt.Duration)
+			if _, err := route.Ledger(side).ScheduleFork(ctx, uint64(at.Unix())); err != nil {
+				return fmt.Errorf("schedule the fork of %s: %w", route.Scenario.LedgerName(side), err)
+			}
 		}
 	}
 	return nil

@@ -18,18 +18,23 @@ var customers = Member{Name: "customers"}
 
 // companyMembers lists the gateway's processes. The scenario decides those, and not the shape.
 func companyMembers(s *scenario.Scenario) []Member {
-	members := []Member{{Name: numbered(Gateway, 1), Role: Gateway}, {Name: numbered(Gateway, 2), Role: Gateway}, {Name: "gateway-db", Role: Database}}
-	switch {
-	case !s.HasGateway():
+	if !s.HasGateway() {
 		return nil
-	case s.Gateway.Database == scenario.SQLite:
-		return members[:1]
+	}
+	var members []Member
+	for n := 1; n <= s.Gateway.ReplicaCount(); n++ {
+		members = append(members, processesOf(s, Member{Target: numbered(Gateway, n), Role: Gateway, site: numbered(Gateway, n)})...)
+	}
+	if s.Gateway.Database != scenario.SQLite {
+		for _, name := range s.Processes("gateway-db") {
+			members = append(members, Member{Name: string(name), Target: string(name), Role: Database, site: string(name)})
+		}
 	}
 	return members
 }
 
 // GatewayURLs are where clients reach the replicas. A cut silences those connections too.
-func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
+func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs[p.Scenario.Route()] }
 
 // isSparedLinks tells whether a server is reached directly even in a linked network. The gateways and their database
 // answer thousands of round trips a second, so they get links only if the scenario will use them.
@@ -41,10 +46,10 @@ func (w *wiring) isSparedLinks(server Member) bool {
 
 func (w *wiring) gatewayConfig(m Member) any {
 	config := gateway.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(TreasuryKey)
+	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(w.Own(TreasuryKey))
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	for _, database := range w.WithRole(Database) {
-		config.DataDir, config.Database = "", postgres.URL(w.dial(m, database, PublicPort), w.ControlToken)
+		config.DataDir, config.Database = "", postgres.URL(postgres.Database(m.Route), w.ControlToken, w.dial(m, database, PublicPort))
 	}
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
@@ -62,7 +67,7 @@ func (w *wiring) gatewayConfig(m Member) any {
 }
 
 func (w *wiring) databaseConfig(m Member) any {
-	return &postgres.Config{DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken}
+	return &postgres.Config{DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken, Databases: len(w.Routes())}
 }
 
 // CurlExample is a shell command that pays the first wallet from the float.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
@@ -20,15 +21,20 @@ import (
 	"trestle.example/trestle/lab/supervisor"
 )
 
-// Keys that belong to no process. A service's key has the service's name.
+// Keys that belong to no process, and serve every route. A service's key has the service's name.
 const (
 	AdminKey    = "admin"
 	GuardianKey = "guardian"
-	IssuerKey   = "issuer"   // of the dollar token
-	AttackerKey = "attacker" // has coin on both ledgers, and no role
-	FlooderKey  = "flooder"  // pays the gas of floods
-	TreasuryKey = "treasury" // the gateways'; only in a network that has them
-	monitorKey  = "monitor"
+	IssuerKey   = "issuer" // of the dollar token
+)
+
+// Each route has its own copy of these keys, and of its coordinators', since each sends transactions on Ashgrove. See Plan.Own.
+const (
+	AttackerKey      = "attacker" // has coin on both ledgers, and no role
+	CounterfeiterKey = "counterfeiter"
+	FlooderKey       = "flooder"  // pays the gas of floods
+	TreasuryKey      = "treasury" // the gateways'; only in a network that has them
+	monitorKey       = "monitor"
 )
 
 const passwordFile = "password"
@@ -36,15 +42,17 @@ const passwordFile = "password"
 // WalletKey names the key of the nth wallet, counted from 1.
 func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
 
-// keyNames covers at least the full shape, so that a light network has the same contracts as a full one.
+// keyNames lists the route's keys. It covers at least the full shape, so that a light network has the same contracts as a full one.
 func (p *Plan) keyNames() []string {
-	names := []string{AdminKey, GuardianKey, IssuerKey, AttackerKey, FlooderKey, monitorKey}
-	shape := Full
-	shape.Signers = max(shape.Signers, p.Shape.Signers)
-	for _, m := range shape.members() {
-		if m.Role == Signer || m.Role == Coordinator {
-			names = append(names, m.Name)
-		}
+	names := []string{AdminKey, GuardianKey, IssuerKey, p.Own(AttackerKey), p.Own(FlooderKey), p.Own(monitorKey)}
+	if slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Counterfeit }) {
+		names = append(names, p.Own(CounterfeiterKey))
+	}
+	for n := 1; n <= max(Full.Signers, p.Shape.Signers); n++ {
+		names = append(names, numbered(Signer, n))
+	}
+	for n := 1; n <= Full.Coordinators; n++ {
+		names = append(names, p.Own(numbered(Coordinator, n)))
 	}
 	for n := 1; n <= p.Wallets; n++ {
 		names = append(names, WalletKey(n))
@@ -54,7 +62,7 @@ func (p *Plan) keyNames() []string {
 
 func (p *Plan) parties() genesis.Parties {
 	parties := genesis.Parties{
-		Admin: p.Accounts[AdminKey], Guardian: p.Accounts[GuardianKey], Issuer: p.Accounts[IssuerKey], Monitor: p.Accounts[monitorKey],
+		Admin: p.Accounts[AdminKey], Guardian: p.Accounts[GuardianKey], Issuer: p.Accounts[IssuerKey], Monitor: p.Accounts[p.Own(monitorKey)],
 	}
 	for _, name := range p.keyNames() {
 		switch kind, _, _ := strings.Cut(name, "-"); kind {
@@ -71,6 +79,16 @@ func (p *Plan) parties() genesis.Parties {
 	return parties
 }
 
+// ownAccounts lists every route's accounts that are not users'.
+func (p *Plan) ownAccounts() (accounts []common.Address) {
+	for _, route := range p.Routes() {
+		parties := route.parties()
+		accounts = slices.Concat(accounts, parties.Senders, parties.Coordinators, parties.Signers)
+	}
+	slices.SortFunc(accounts, common.Address.Cmp)
+	return slices.Compact(accounts)
+}
+
 // generateKeys writes a standard encrypted keystore for each key. The scrypt is light, since their one password
 // lies beside them: what is exercised is the path that a real operator's key takes.
 func (p *Plan) generateKeys() error {
@@ -80,18 +98,26 @@ func (p *Plan) generateKeys() error {
 	}
 	p.Accounts = map[string]common.Address{}
 	var encrypting errgroup.Group
-	for _, name := range p.keyNames() {
-		key, err := newKey()
-		if err != nil {
-			return err
+	keep := func(name string, key *keystore.Key) {
+		if _, isShared := p.Accounts[name]; !isShared {
+			p.Accounts[name] = key.Address
+			encrypting.Go(func() error { return p.writeKey(name, key, password) })
 		}
-		p.Accounts[name] = key.Address
-		encrypting.Go(func() error { return p.writeKey(name, key, password) })
+	}
+	for _, route := range p.Routes() {
+		for _, name := range route.keyNames() {
+			key, err := newKey()
+			if err != nil {
+				return err
+			}
+			keep(name, key)
+		}
+		if treasury := route.Scenario.TreasuryUser(); p.Scenario.HasGateway() {
+			keep(route.Own(TreasuryKey), &keystore.Key{Id: uuid.New(), Address: treasury.Address(), PrivateKey: treasury.Key()})
+		}
 	}
 	if p.Scenario.HasGateway() {
-		p.Accounts[TreasuryKey], p.APIKey = scenario.Treasury, "trestle_"+rand.Text()
-		key := &keystore.Key{Id: uuid.New(), Address: scenario.Treasury, PrivateKey: p.Scenario.TreasuryUser().Key()}
-		encrypting.Go(func() error { return p.writeKey(TreasuryKey, key, password) })
+		p.APIKey = "trestle_" + rand.Text()
 	}
 	return encrypting.Wait()
 }
@@ -112,9 +138,9 @@ func (p *Plan) writeKey(name string, key *keystore.Key, password string) error {
 	return fsutil.Replace(p.Keystore(name), data, private)
 }
 
-// Rekey makes a new key for a service. install puts it in place of the old one and restarts the service.
+// Rekey makes a new key for a service. install puts it in place of the old one and restarts the service's processes, of which the first has the key's name.
 // Accounts goes on naming the key that genesis knew.
-func (p *Plan) Rekey(process *supervisor.Process) (address common.Address, install func() error, err error) {
+func (p *Plan) Rekey(processes ...*supervisor.Process) (address common.Address, install func() error, err error) {
 	password, err := p.password()
 	if err != nil {
 		return address, nil, err
@@ -124,8 +150,11 @@ func (p *Plan) Rekey(process *supervisor.Process) (address common.Address, insta
 		return address, nil, err
 	}
 	return key.Address, func() error {
-		err := p.writeKey(process.Name, key, password)
-		return errors.Join(err, process.Kill()())
+		err := p.writeKey(processes[0].Name, key, password)
+		for _, process := range processes {
+			err = errors.Join(err, process.Kill()())
+		}
+		return err
 	}, nil
 }
 

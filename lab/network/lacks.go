@@ -32,9 +32,6 @@ func checkFeatures(s *scenario.Scenario) error {
 	need(expects(func(e scenario.Expect) bool { return e.FillerLoss != nil }), "expect.filler_loss", "fast fills")
 
 	// The lab's own gaps.
-	need(len(s.Destinations) > 0, "[[destination]]", "routes in the lab")
-	need(s.Expect.Route != nil, "[expect.route]", "routes in the lab")
-	need(s.Gateway.Replicas != 0, "gateway.replicas", "that setting in the lab")
 	need(s.Gateway.Database == scenario.Patroni, "gateway.database", "Patroni in the lab")
 	need(expects(func(e scenario.Expect) bool { return e.WebhookP99 != nil }), "expect.webhook_p99", "a receiver in the lab")
 	return errors.Join(lacks...)

@@ -11,15 +11,23 @@ import (
 
 // Manifest is network.json: what a person or a script needs to use a network. It exists while the network is up.
 type Manifest struct {
-	Processes    []ProcessInfo       `json:"processes"`
-	Ledgers      protocol.Deployment `json:"ledgers"`
-	Deployment   string              `json:"deployment"`
-	PasswordFile string              `json:"password_file"`
-	ControlToken string              `json:"control_token"`
-	APIKey       string              `json:"api_key,omitempty"` // the gateway's
-	Admin        WalletInfo          `json:"admin"`
-	Guardian     WalletInfo          `json:"guardian"`
-	Wallets      []WalletInfo        `json:"wallets,omitempty"`
+	Processes  []ProcessInfo       `json:"processes"`
+	Ledgers    protocol.Deployment `json:"ledgers"`
+	Deployment string              `json:"deployment"`
+	// Routes has the two keys above for each further route.
+	Routes       map[string]RouteInfo `json:"routes,omitempty"`
+	PasswordFile string               `json:"password_file"`
+	ControlToken string               `json:"control_token"`
+	APIKey       string               `json:"api_key,omitempty"` // the gateway's
+	Admin        WalletInfo           `json:"admin"`
+	Guardian     WalletInfo           `json:"guardian"`
+	Wallets      []WalletInfo         `json:"wallets,omitempty"`
+}
+
+// RouteInfo says where a route is.
+type RouteInfo struct {
+	Ledgers    protocol.Deployment `json:"ledgers"`
+	Deployment string              `json:"deployment"`
 }
 
 // ProcessInfo describes a process on this host.
@@ -51,12 +59,16 @@ func (p *Plan) ManifestFile() string { return p.path(manifestFile) }
 func (n *Network) writeManifest() error {
 	manifest := Manifest{
 		Ledgers: genesis.Deployment, Deployment: n.DeploymentFile(), PasswordFile: n.PasswordFile(), ControlToken: n.ControlToken, APIKey: n.APIKey,
+		Routes: map[string]RouteInfo{},
+	}
+	for _, route := range n.Routes()[1:] {
+		manifest.Routes[route.Scenario.RouteName()] = RouteInfo{route.Deployment(), route.DeploymentFile()}
 	}
 	for _, m := range n.local {
 		process := n.Process(m.Name)
 		info := ProcessInfo{Name: m.Name, PID: process.PID(), Control: m.ControlURL(), Command: process.Command, Dir: process.Dir}
 		if m.IsNode() {
-			info.Ledger, info.RPC = m.Chain.String(), m.URL()
+			info.Ledger, info.RPC = n.Scenario.On(m.Route).LedgerName(m.Chain), m.URL()
 		} else {
 			info.URL = m.URL()
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
@@ -44,7 +45,7 @@ type Shape struct {
 	Coordinators int  `json:"coordinators"`
 	Monitor      bool `json:"monitor"`
 	APIs         int  `json:"apis"`
-	// OwnNodes gives each signer, and the monitor, its two followers. Without them it reads from a validator.
+	// OwnNodes gives each signer, and the monitor, a follower of each ledger. Without them it reads from a validator.
 	OwnNodes bool `json:"own_nodes"`
 	// APIHeadAge is the least max_head_age of the API, for a test that reads from it while it holds a ledger still.
 	APIHeadAge time.Duration `json:"api_head_age,omitempty"`
@@ -64,10 +65,12 @@ const (
 
 // Member is one process of a network.
 type Member struct {
-	Name  string // as scenario files name it
-	Role  Role
-	Chain protocol.Side // of a node
-	Host  string
+	Name   string
+	Target string // as scenario files name it, which is the same for all of a service's processes
+	Role   Role
+	Chain  protocol.Side // of a node
+	Route  int           // that a service serves, or that a node's ledger belongs to
+	Host   string
 
 	site      string // members of one site share a host
 	firstPort int
@@ -108,20 +111,23 @@ func (m Member) folder() string {
 }
 
 // members lists the shape's processes, in the order in which their sites are dealt to hosts.
-func (s Shape) members() []Member {
+func (s Shape) members(played *scenario.Scenario) []Member {
 	var members []Member
-	for n := 1; n <= s.Validators; n++ {
-		site := numbered(Validator, n)
-		for _, chain := range protocol.Sides {
-			members = append(members, Member{Name: chain.String() + "/" + site, Role: Validator, Chain: chain, site: site})
+	nodes := func(role Role, format, site string) {
+		for _, route := range played.Routes() {
+			for _, chain := range route.Sides() {
+				name := fmt.Sprintf(format, route.LedgerName(chain))
+				members = append(members, Member{Name: name, Target: name, Role: role, Chain: chain, Route: route.Route(), site: site})
+			}
 		}
 	}
+	for n := 1; n <= s.Validators; n++ {
+		nodes(Validator, "%s/"+numbered(Validator, n), numbered(Validator, n))
+	}
 	service := func(name string, role Role, ownNodes bool) {
-		members = append(members, Member{Name: name, Role: role, site: name})
-		for _, chain := range protocol.Sides {
-			if ownNodes {
-				members = append(members, Member{Name: name + "/" + chain.String(), Role: Follower, Chain: chain, site: name})
-			}
+		members = append(members, processesOf(played, Member{Target: name, Role: role, site: name})...)
+		if ownNodes {
+			nodes(Follower, name+"/%s", name)
 		}
 	}
 	for n := 1; n <= s.Signers; n++ {

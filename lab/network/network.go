@@ -1,4 +1,4 @@
-// Package network lays out a whole Trestle network in a folder, and runs it: two ledgers and the bridge between
+// Package network lays out a whole Trestle network in a folder, and runs it: the ledgers and the routes between
 // them, each node and service a process of its own.
 //
 // Create decides everything once and writes it down as a Plan. Start runs one host's share of a plan, as often
@@ -26,7 +26,6 @@ import (
 	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
-	"trestle.example/trestle/protocol"
 )
 
 // Programs are the paths of the two binaries.
@@ -166,28 +165,45 @@ func (p *Plan) lock() (io.Closer, error) {
 	return lock, nil
 }
 
+// genesesAtOnce bounds the memory of building them, which is gigabytes for millions of users.
+const genesesAtOnce = 4
+
 // writeGenesis builds the opening states that this host's nodes need and lack.
 func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error {
 	if err := os.MkdirAll(n.path(genesisDir), 0o750); err != nil {
 		return err
 	}
-	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties(), Timelock: n.TimelockSeconds, Root: filepath.Dir(filepath.Dir(options.Programs.Lab))}
+	spec := genesis.Spec{Timelock: n.TimelockSeconds, Root: filepath.Dir(filepath.Dir(options.Programs.Lab))}
 	spec.HasPreviousEnds = n.HasPreviousEnds
-	var building errgroup.Group
-	for _, chain := range protocol.Sides {
-		dir := n.path(genesisDir, chain.String())
-		if _, err := os.Stat(dir); err == nil || !slices.ContainsFunc(n.local, Member.IsNode) {
-			continue
+	for _, route := range n.Routes() {
+		spec.Parties = append(spec.Parties, route.parties())
+	}
+	var jobs []func() error
+	for _, route := range n.Scenario.Routes() {
+		for _, chain := range route.Sides() {
+			dir := n.path(genesisDir, route.LedgerName(chain))
+			if _, err := os.Stat(dir); err == nil || !slices.ContainsFunc(n.local, Member.IsNode) {
+				continue
+			}
+			options.Progress("funding the users and deploying the contracts on " + route.LedgerName(chain))
+			if options.Schedule == nil {
+				options.Schedule = n.Scenario.Schedule()
+			}
+			spec := spec
+			spec.Schedule = options.Schedule.Routes()[route.Route()]
+			jobs = append(jobs, func() error { return spec.Write(ctx, chain, dir, genesis.UserCache()) })
 		}
-		options.Progress(fmt.Sprintf("funding the users and deploying the contracts on %s", chain))
-		if spec.Schedule == nil {
-			spec.Schedule = n.Scenario.Schedule()
-		}
-		building.Go(func() error { return spec.Write(ctx, chain, dir, genesis.UserCache()) })
 	}
 	// Hashing millions of accounts takes a minute and cannot be interrupted, but it is safe to walk away from.
 	built := make(chan error, 1)
-	go func() { built <- building.Wait() }()
+	go func() {
+		var building errgroup.Group
+		building.SetLimit(genesesAtOnce)
+		for _, job := range jobs {
+			building.Go(job)
+		}
+		built <- building.Wait()
+	}()
 	select {
 	case err := <-built:
 		return err

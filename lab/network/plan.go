@@ -20,17 +20,15 @@ import (
 
 // What a network's folder holds. Paths in its configs are relative, so the folder can be moved or copied.
 const (
-	planFile       = "plan.json"
-	manifestFile   = "network.json"
-	deploymentFile = "deployment.toml"
-	clientFile     = "client.toml"
-	keysDir        = "keys"
-	genesisDir     = "genesis"
-	scratchDir     = "scratch"
-	processesDir   = "processes" // a folder for each member, which holds the next three
-	configFile     = "config.toml"
-	logFile        = "log"
-	dataDir        = "data"
+	planFile     = "plan.json"
+	manifestFile = "network.json"
+	keysDir      = "keys"
+	genesisDir   = "genesis"
+	scratchDir   = "scratch"
+	processesDir = "processes" // a folder for each member, which holds the next three
+	configFile   = "config.toml"
+	logFile      = "log"
+	dataDir      = "data"
 )
 
 const loopback = "127.0.0.1"
@@ -50,7 +48,7 @@ type Options struct {
 	Labels [2]protocol.Labels `json:"labels,omitzero"`
 	// Hosts are the machines to spread over. Without any, all runs on loopback.
 	Hosts []string `json:"hosts,omitempty"`
-	// BasePort is the first of PortsPerNetwork ports. Zero picks a free range, on loopback only.
+	// BasePort is the first of PortsPerNetwork ports, or of a multiple of that if the network needs more. Zero picks a free range, on loopback only.
 	BasePort int `json:"base_port,omitempty"`
 	// Linked puts a link of the supervisor on every edge, which Cut and Slow need. It is for loopback only:
 	// real machines have a real network to cut.
@@ -111,16 +109,19 @@ func (o Options) validate() error {
 		return fmt.Errorf("faults can be played on at most %d signers", Full.Signers)
 	case len(o.Hosts) > 0 && (o.Linked || o.BasePort == 0):
 		return errors.New("a network over several hosts needs a base port, and has no links")
-	case len(o.Hosts) > 0 && len(o.Hosts) <= len(companyMembers(o.Scenario)):
-		return fmt.Errorf("each gateway, and their database, gets a host of its own, so this scenario needs at least %d hosts", len(companyMembers(o.Scenario))+1)
+	case len(o.Hosts) > 0 && len(o.Hosts) <= sites(companyMembers(o.Scenario)):
+		return fmt.Errorf("each gateway, and their database, gets a host of its own, so this scenario needs at least %d hosts", sites(companyMembers(o.Scenario))+1)
 	case slices.Contains(o.Hosts, ""):
 		return errors.New("a host's name is empty")
-	case o.BasePort < 0 || o.BasePort+PortsPerNetwork > 1<<16:
-		return fmt.Errorf("base port %d leaves no room for %d ports", o.BasePort, PortsPerNetwork)
 	}
-	for _, chain := range protocol.Sides {
-		if err := checkBlockTime(o.Scenario, chain); err != nil {
-			return err
+	if ports := (&Plan{Options: o}).portRanges() * PortsPerNetwork; o.BasePort < 0 || o.BasePort+ports > 1<<16 {
+		return fmt.Errorf("base port %d leaves no room for %d ports", o.BasePort, ports)
+	}
+	for _, route := range o.Scenario.Routes() {
+		for _, chain := range route.Sides() {
+			if err := checkBlockTime(route, chain); err != nil {
+				return err
+			}
 		}
 	}
 	return checkFeatures(o.Scenario)
@@ -161,7 +162,11 @@ func Erase(dir string) error {
 	if err != nil {
 		return err
 	}
-	return p.remove(manifestFile, deploymentFile, clientFile, processesDir, scratchDir, genesisDir, keysDir, planFile)
+	var names []string
+	for _, route := range p.Routes() {
+		names = append(names, route.deploymentFile(), route.clientFile())
+	}
+	return p.remove(append(names, manifestFile, processesDir, scratchDir, genesisDir, keysDir, planFile)...)
 }
 
 // EraseData removes what a stopped network has stored, which is nearly all of its size. Configs and logs stay.
@@ -189,28 +194,40 @@ func (p *Plan) remove(names ...string) error {
 
 // Members lists the network's processes, each with its host and ports. The company's have the last hosts to themselves.
 func (p *Plan) Members() []Member {
-	members, company := p.Shape.members(), companyMembers(p.Scenario)
+	members, _ := p.layOut()
+	return members
+}
+
+// layOut also returns the ports that are left.
+func (p *Plan) layOut() ([]Member, portDealer) {
+	bridge, company := p.Shape.members(p.Scenario), companyMembers(p.Scenario)
 	hosts := p.Hosts
 	if len(hosts) == 0 {
-		hosts = slices.Repeat([]string{loopback}, 1+len(company))
+		hosts = slices.Repeat([]string{loopback}, 1+sites(company))
 	}
-	dealt, site := len(hosts)-len(company), 0
+	dealt := len(hosts) - sites(company)
+	dealHosts(bridge, hosts[:dealt])
+	dealHosts(company, hosts[dealt:])
+	members, ports := append(bridge, company...), portDealer{first: p.FirstPort}
+	for i := range members {
+		members[i].firstPort = ports.take(int(members[i].portCount()))
+	}
+	return members, ports
+}
+
+// dealHosts gives each site the next host, and starts again when they run out.
+func dealHosts(members []Member, hosts []string) {
+	site := 0
 	for i := range members {
 		if i > 0 && members[i].site != members[i-1].site {
 			site++
 		}
-		members[i].Host = hosts[site%dealt]
+		members[i].Host = hosts[site%len(hosts)]
 	}
-	for i, m := range company {
-		m.Host = hosts[dealt+i]
-		members = append(members, m)
-	}
-	port := p.FirstPort + 1 // the first port is the range's guard
-	for i := range members {
-		members[i].firstPort = port
-		port += int(members[i].portCount())
-	}
-	return members
+}
+
+func sites(members []Member) int {
+	return len(slices.CompactFunc(slices.Clone(members), func(a, b Member) bool { return a.site == b.site }))
 }
 
 // Member finds a process by its name.
@@ -222,14 +239,16 @@ func (p *Plan) Member(name string) (Member, bool) {
 	return found[0], true
 }
 
-// WithRole lists the members that have a role, in order of their numbers.
+// WithRole lists the members that have a role, in order of their numbers. Of services it lists those that serve the route.
 func (p *Plan) WithRole(role Role) []Member {
-	return p.where(func(m Member) bool { return m.Role == role })
+	return p.where(func(m Member) bool { return m.Role == role && m.serves(p.Scenario.Route()) })
 }
 
 // Validators lists one ledger's validators, in order of their numbers.
 func (p *Plan) Validators(chain protocol.Side) []Member {
-	return p.where(func(m Member) bool { return m.Role == Validator && m.Chain == chain })
+	return p.where(func(m Member) bool {
+		return m.Role == Validator && m.Chain == chain && (chain == protocol.Ashgrove || m.Route == p.Scenario.Route())
+	})
 }
 
 func (p *Plan) where(wanted func(Member) bool) []Member {
@@ -273,8 +292,10 @@ func (p *Plan) ConfigFile(m Member) string { return p.path(m.folder(), configFil
 // LogFile is the path of a member's output.
 func (p *Plan) LogFile(m Member) string { return p.path(m.folder(), logFile) }
 
-// DeploymentFile is the path of the public file that tells clients where the bridge is.
-func (p *Plan) DeploymentFile() string { return p.path(deploymentFile) }
+// DeploymentFile is the path of the public file that tells clients where the route is.
+func (p *Plan) DeploymentFile() string { return p.path(p.deploymentFile()) }
+
+func (p *Plan) deploymentFile() string { return p.Own("deployment") + ".toml" }
 
 // ScratchDir is where faults may keep files. It is erased with the network's data.
 func (p *Plan) ScratchDir() string { return p.path(scratchDir) }

@@ -18,7 +18,7 @@ const deliveryGas = 160_000_000
 
 func (w *wiring) signerConfig(m Member) any {
 	config := signer.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(m.Name)
+	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(m.Target)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Ashgrove.URLs, config.Brindle.URLs = w.ownNode(m, protocol.Ashgrove), w.ownNode(m, protocol.Brindle)
 	return &config
@@ -26,8 +26,8 @@ func (w *wiring) signerConfig(m Member) any {
 
 func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
-	config.Deployment, config.Key, config.Ops.Listen = shared(deploymentFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
-	config.Standby = m.Name != numbered(Coordinator, 1)
+	config.Deployment, config.Key, config.Ops.Listen = shared(w.deploymentFile()), w.keyConfig(m.Name), w.listen(m, ControlPort)
+	config.Standby = m.Target != numbered(Coordinator, 1)
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
 		_, maxTxGas := w.GasLimits(protocol.Side(chain))
@@ -42,7 +42,7 @@ func (w *wiring) coordinatorConfig(m Member) any {
 
 func (w *wiring) monitorConfig(m Member) any {
 	config := monitor.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(m.Name)
+	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(m.Name)
 	config.Ops.Listen = w.listen(m, ControlPort)
 	for chain, ledger := range []*monitor.LedgerConfig{&config.Ashgrove, &config.Brindle} {
 		ledger.URLs = w.ownNode(m, protocol.Side(chain))
@@ -53,7 +53,7 @@ func (w *wiring) monitorConfig(m Member) any {
 
 func (w *wiring) apiConfig(m Member) any {
 	config := api.DefaultConfig()
-	config.Deployment, config.DataDir, config.Retention.Duration = shared(deploymentFile), dataDir, w.Scenario.API.Retention.Duration
+	config.Deployment, config.DataDir, config.Retention.Duration = shared(w.deploymentFile()), dataDir, w.Scenario.API.Retention.Duration
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.GatewayURLs = URLs(w.WithRole(Gateway))
@@ -70,7 +70,7 @@ func (w *wiring) apiConfig(m Member) any {
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.
 func (w *wiring) ownNode(m Member, chain protocol.Side) []string {
-	node, found := w.Member(m.Name + "/" + chain.String())
+	node, found := w.Member(m.Target + "/" + w.Scenario.LedgerName(chain))
 	if !found {
 		node = w.Validators(chain)[0]
 	}

@@ -13,10 +13,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5"
 
 	"trestle.example/trestle/internal/plumbing/database/pgserver"
 	"trestle.example/trestle/internal/plumbing/fsutil"
@@ -39,11 +40,24 @@ type Config struct {
 	Listen   string `toml:"listen"`
 	Ops      string `toml:"ops"` // serves /readyz
 	Password string `toml:"password"`
+	// Databases is how many to have, under the names that Database gives.
+	Databases int `toml:"databases"`
 }
 
-// URL is the location of the database that is served at an address.
-func URL(address, password string) string {
-	location := url.URL{Scheme: "postgres", User: url.UserPassword(owner, password), Host: address, Path: "postgres", RawQuery: "sslmode=disable"}
+// Database names one of a server's databases, counted from 0.
+func Database(n int) string {
+	if n == 0 {
+		return "postgres"
+	}
+	return fmt.Sprint("route_", n)
+}
+
+// URL is the location of a database. Of several servers, a client uses the one that takes writes.
+func URL(database, password string, addresses ...string) string {
+	location := url.URL{Scheme: "postgres", User: url.UserPassword(owner, password), Host: strings.Join(addresses, ","), Path: database, RawQuery: "sslmode=disable"}
+	if len(addresses) > 1 {
+		location.RawQuery += "&target_session_attrs=read-write"
+	}
 	return location.String()
 }
 
@@ -75,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	ops := &http.Server{Handler: readiness(URL(config.Listen, config.Password)), ReadHeaderTimeout: time.Minute}
+	ops := &http.Server{Handler: readiness(config.prepare), ReadHeaderTimeout: time.Minute}
 	go func() { _ = ops.Serve(listener) }()
 	defer ops.Close()
 
@@ -91,15 +105,29 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func readiness(location string) http.HandlerFunc {
+func readiness(check func(context.Context) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		connection, err := pgconn.Connect(r.Context(), location)
-		if err != nil {
+		if err := check(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
 		}
-		_ = connection.Close(r.Context())
 	}
+}
+
+// prepare connects to the server, and creates any database that it lacks.
+func (config Config) prepare(ctx context.Context) error {
+	connection, err := pgx.Connect(ctx, URL(Database(0), config.Password, config.Listen))
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	for n := 1; n < config.Databases && err == nil; n++ {
+		var exists bool
+		err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_database WHERE datname = $1)", Database(n)).Scan(&exists)
+		if err == nil && !exists {
+			_, err = connection.Exec(context.WithoutCancel(ctx), "CREATE DATABASE "+Database(n)) // On a slow disk it outlasts a probe.
+		}
+	}
+	return err
 }
 
 // What the data folder holds.

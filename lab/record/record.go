@@ -18,7 +18,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Record has one Sent for each scheduled transfer, by source ledger, in the schedule's order.
+// Record has one Sent for each scheduled transfer of one route, by source ledger, in the schedule's order.
 type Record struct {
 	Start time.Time
 	Sent  [2][]Sent
@@ -50,7 +50,7 @@ func (r Record) Requests() iter.Seq2[protocol.Side, *Sent] {
 }
 
 // Write saves the record as CSV. Times are seconds from the start, amounts base units.
-func (r Record) Write(path string) (err error) {
+func (r Record) Write(path string, route *scenario.Scenario) (err error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return fmt.Errorf("write the clients' record: %w", err)
@@ -63,11 +63,11 @@ func (r Record) Write(path string) (err error) {
 	for chain, all := range r.Sent {
 		for i, s := range all {
 			_ = out.Write(append([]string{
-				protocol.Side(chain).String(), s.tx().Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
+				route.LedgerName(protocol.Side(chain)), s.tx().Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
 				strconv.FormatUint(s.Amount, 10), strconv.FormatUint(s.Nonce, 10),
 				seconds(s.At), seconds(s.SentAt), seconds(s.AcceptedAt),
 				strconv.Itoa(s.Attempts), strconv.Itoa(s.Fillers), s.LastError,
-			}, s.requestColumns(Key(protocol.Side(chain), i))...))
+			}, s.requestColumns(Key(route, protocol.Side(chain), i))...))
 		}
 	}
 	out.Flush()

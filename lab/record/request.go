@@ -8,11 +8,17 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
-// Key is the idempotency key of the nth transfer that is scheduled on a ledger.
-func Key(chain protocol.Side, n int) string { return fmt.Sprintf("%s-%d", chain, n) }
+// Key is the idempotency key of the nth transfer that is scheduled on one of a route's ledgers.
+func Key(route *scenario.Scenario, chain protocol.Side, n int) string {
+	if route.Route() > 0 && chain == protocol.Ashgrove {
+		return fmt.Sprintf("%s.%s-%d", chain, route.RouteName(), n)
+	}
+	return fmt.Sprintf("%s-%d", route.LedgerName(chain), n)
+}
 
 // Exchange is what the gateway answered to one request, its copy and their retries.
 type Exchange struct {

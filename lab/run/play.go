@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -11,8 +12,10 @@ import (
 
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/load"
 	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
@@ -29,13 +32,20 @@ const (
 
 // play is the timed part of a run, on a network that is ready.
 func (r *run) play(ctx context.Context) (*Report, error) {
-	generator, err := load.New(r.schedule, r.plan)
-	if err != nil {
-		return nil, err
+	var generators []*load.Generator
+	var pending []checker.Pending
+	var gateways []network.Member
+	for route, schedule := range r.schedule.Routes() {
+		generator, err := load.New(schedule, r.plan)
+		if err != nil {
+			return nil, err
+		}
+		generators, pending = append(generators, generator), append(pending, generator.Pending)
+		gateways = append(gateways, r.plan.On(route).WithRole(network.Gateway)...)
 	}
-	judge := checker.New(r.schedule, CheckerSetup(r.plan))
+	judges := checker.New(r.schedule, CheckerSetups(r.plan)...)
 	// Preparing a large load takes long enough to disturb a network that was ready.
-	if err := r.plan.AwaitReady(ctx, r.plan.WithRole(network.Gateway), r.Progress); err != nil {
+	if err := r.plan.AwaitReady(ctx, gateways, r.Progress); err != nil {
 		return nil, err
 	}
 	var processes *supervisor.Supervisor
@@ -52,18 +62,18 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	r.Progress("every process is ready: the clock starts")
 
 	played := r.faults.Play(ctx, r.network, start, deadline)
-	for _, chain := range protocol.Sides {
-		source := checker.Source{Feed: r.plan.Ledger(chain), URLs: network.URLs(r.plan.Validators(chain))}
-		tasks.Go(func() error { return judge.Collect(ctx, chain, source, generator.Observe) })
+	tasks.Go(func() error { return collect(ctx, r.plan, protocol.Ashgrove, judges, generators) })
+	for i, route := range r.plan.Routes() {
+		tasks.Go(func() error { return collect(ctx, route, protocol.Brindle, judges[i:i+1], generators[i:i+1]) })
+		tasks.Go(func() error {
+			generators[i].Run(ctx, start)
+			return nil
+		})
 	}
-	tasks.Go(func() error {
-		generator.Run(ctx, start)
-		return nil
-	})
 	tasks.Go(func() error { return r.plan.ScheduleForks(ctx, start) })
 	var crashes []supervisor.Crash
 	tasks.Go(func() error {
-		crashes = r.watch(ctx, judge, generator, start)
+		crashes = r.watch(ctx, judges, generators, start)
 		return nil
 	})
 	series := map[string][]network.Sample{}
@@ -76,10 +86,16 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 
 	draining, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	unread := reconcile(ctx, deadline, generator, judge, start, func() bool { return time.Now().After(trafficEnds) && isClosed(played) })
+	var reconciling errgroup.Group
+	for i, generator := range generators {
+		reconciling.Go(func() error {
+			return reconcile(ctx, deadline, generator, judges[i], start, func() bool { return time.Now().After(trafficEnds) && isClosed(played) })
+		})
+	}
+	unread := reconciling.Wait()
 	await(draining, time.After(time.Until(trafficEnds)))
 	await(draining, played)
-	judge.Drain(draining, generator.Pending)
+	judges.Drain(draining, pending...)
 	cutShort := context.Cause(ctx)
 	stop()
 	_ = tasks.Wait() // a task that failed is the cause above
@@ -90,13 +106,28 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		report.Warnings = append(report.Warnings, (<-r.network.OptionalCrashes).Error())
 	}
 	r.Progress("checking")
-	sent := generator.Record()
-	report.Report = judge.Report(sent)
+	var sent []record.Record
+	var unwritten error
+	for i, route := range r.plan.Routes() {
+		sent = append(sent, generators[i].Record())
+		unwritten = errors.Join(unwritten, sent[i].Write(filepath.Join(r.Out, route.Own(recordName)+".csv"), route.Scenario))
+	}
+	report.Report = judges.Report(sent...)
 	report.addOwnViolations(crashes, cutShort)
 	if unread != nil && cutShort == nil {
 		report.Fail(Unanswered, "the gateway did not report its payments: "+unread.Error())
 	}
-	return report, sent.Write(filepath.Join(r.Out, recordFile))
+	return report, unwritten
+}
+
+// collect shows all that a ledger publishes to the checkers and the loads of the routes that use it.
+func collect(ctx context.Context, route *network.Plan, chain protocol.Side, judges checker.Routes, generators []*load.Generator) error {
+	source := checker.Source{Feed: route.Ledger(chain), URLs: network.URLs(route.Validators(chain))}
+	return judges.Collect(ctx, chain, source, func(chain protocol.Side, p control.Publication) {
+		for _, generator := range generators {
+			generator.Observe(chain, p)
+		}
+	})
 }
 
 // reconcile waits for the gateway, if there is one, to report the end of every payment. A paused bridge will end none.
@@ -130,22 +161,25 @@ func await[T any](ctx context.Context, event <-chan T) {
 	}
 }
 
-// CheckerSetup tells the checker what a network's genesis holds.
-func CheckerSetup(plan *network.Plan) checker.Setup {
-	setup := checker.Setup{Wallets: map[common.Address]uint64{}}
-	for _, chain := range protocol.Sides {
-		end, limits := genesis.Deployment.End(chain), genesis.Caps(plan.Scenario, chain)
-		setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token}
-		setup.Caps[chain] = checker.Caps{Daily: int64(limits.Daily), Burst: int64(limits.Burst), RefillSeconds: int64(limits.Refill / time.Second)}
+// CheckerSetups tells the checker what a network's genesis holds, for each route.
+func CheckerSetups(plan *network.Plan) (setups []checker.Setup) {
+	for _, route := range plan.Routes() {
+		setup := checker.Setup{Wallets: map[common.Address]uint64{}}
+		for _, chain := range protocol.Sides {
+			end, limits := route.Deployment().End(chain), genesis.Caps(route.Scenario, chain)
+			setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token}
+			setup.Caps[chain] = checker.Caps{Daily: int64(limits.Daily), Burst: int64(limits.Burst), RefillSeconds: int64(limits.Refill / time.Second)}
+		}
+		for n := 1; n <= plan.Wallets; n++ {
+			setup.Wallets[plan.Accounts[network.WalletKey(n)]] = genesis.WalletDollars * scenario.Unit
+		}
+		setups = append(setups, setup)
 	}
-	for n := 1; n <= plan.Wallets; n++ {
-		setup.Wallets[plan.Accounts[network.WalletKey(n)]] = genesis.WalletDollars * scenario.Unit
-	}
-	return setup
+	return setups
 }
 
 // watch shows progress until ctx ends, and returns the crashes that it saw.
-func (r *run) watch(ctx context.Context, judge *checker.Checker, generator *load.Generator, start time.Time) (crashes []supervisor.Crash) {
+func (r *run) watch(ctx context.Context, judges checker.Routes, generators []*load.Generator, start time.Time) (crashes []supervisor.Crash) {
 	var crashed <-chan supervisor.Crash
 	if r.network != nil {
 		crashed = r.network.Crashes
@@ -164,8 +198,13 @@ func (r *run) watch(ctx context.Context, judge *checker.Checker, generator *load
 			if elapsed > r.Scenario.Duration.Duration {
 				phase = "drain"
 			}
-			line := fmt.Sprintf("%s %s | %s", phase, elapsed, judge.Progress())
-			if count, slowest := generator.Acknowledged(); count > 0 {
+			line := fmt.Sprintf("%s %s | %s", phase, elapsed, judges)
+			count, slowest := 0, time.Duration(0)
+			for _, generator := range generators {
+				more, wait := generator.Acknowledged()
+				count, slowest = count+more, max(slowest, wait)
+			}
+			if count > 0 {
 				line += fmt.Sprintf(" | gateway: %d more acknowledged, the slowest in %s", count, slowest.Round(time.Millisecond))
 			}
 			r.Progress(line)

@@ -18,18 +18,18 @@ const Unanswered checker.Kind = "unanswered"
 
 const probePatience = 2 * time.Minute
 
-// probe runs the audit, and asks each API replica for a transfer of each direction, from deep in its floods if it has any.
-func (r *run) probe(ctx context.Context, report *Report) {
+// probe runs one route's audit, and asks each API replica for a transfer of each direction, from deep in its floods if it has any.
+func (r *run) probe(ctx context.Context, route *network.Plan, report *Report) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	began := time.Now()
-	if output, err := exec.CommandContext(ctx, r.Programs.Trestle, "audit", "--config", r.plan.ClientFile()).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, r.Programs.Trestle, "audit", "--config", route.ClientFile()).CombinedOutput(); err != nil {
 		report.Fail(Unanswered, fmt.Sprintf("trestle audit: %v: %s", err, output))
 	}
-	report.AuditSeconds = time.Since(began).Round(time.Millisecond).Seconds()
-	for _, replica := range r.plan.WithRole(network.API) {
+	report.AuditSeconds += time.Since(began).Round(time.Millisecond).Seconds()
+	for _, replica := range route.WithRole(network.API) {
 		for _, chain := range protocol.Sides {
-			url := fmt.Sprintf("%s/v1/transfers/%s/0/%d", replica.URL(), chain.Outbound(), max(r.Scenario.Flooded(chain), 1))
+			url := fmt.Sprintf("%s/v1/transfers/%s/0/%d", replica.URL(), chain.Outbound(), max(route.Scenario.Flooded(chain), 1))
 			err := get(ctx, url)
 			for err != nil && service.Sleep(ctx, time.Second) {
 				err = get(ctx, url)

@@ -21,7 +21,7 @@ import (
 const (
 	ReportFile  = "report.json"
 	summaryFile = "summary.txt"
-	recordFile  = "sent.csv"
+	recordName  = "sent" // each route has a CSV file
 )
 
 // Report is report.json: the checker's verdict, and what the run did to the network and took of the machine.
@@ -34,6 +34,20 @@ type Report struct {
 	AuditSeconds float64 `json:"audit_s,omitempty"`
 	// Warnings are crashes of the processes that no transfer needs. They do not fail the run.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// MarshalJSON adds a key for each further destination, beside those of Ashgrove and Brindle.
+func (r *Report) MarshalJSON() ([]byte, error) {
+	type fixedKeys Report
+	fixed, err := json.Marshal((*fixedKeys)(r))
+	if err != nil || len(r.Destinations) == 0 {
+		return fixed, err
+	}
+	named, err := json.Marshal(r.Destinations)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(fixed[:len(fixed)-1], []byte(","), named[1:]), nil
 }
 
 // ProcessUsage covers all of a process's restarts, from the start of the network.

@@ -56,8 +56,11 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	r.schedule = options.Scenario.Schedule()
-	options.Progress(fmt.Sprintf("%s: %d deposits and %d burns in %s", options.Scenario.Name,
-		len(r.schedule.Transfers[protocol.Ashgrove]), len(r.schedule.Transfers[protocol.Brindle]), options.Scenario.Duration))
+	var deposits, burns int
+	for _, route := range r.schedule.Routes() {
+		deposits, burns = deposits+len(route.Transfers[protocol.Ashgrove]), burns+len(route.Transfers[protocol.Brindle])
+	}
+	options.Progress(fmt.Sprintf("%s: %d deposits and %d burns in %s", options.Scenario.Name, deposits, burns, options.Scenario.Duration))
 
 	if err := r.awaitNetwork(ctx); err != nil {
 		return nil, err
@@ -68,7 +71,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if options.Probe && ctx.Err() == nil {
-		r.probe(ctx, report)
+		for _, route := range plan.Routes() {
+			r.probe(ctx, route, report)
+		}
 	}
 	if r.network != nil {
 		r.network.Close()
@@ -109,8 +114,8 @@ func (o Options) plan() (*network.Plan, error) {
 }
 
 func whatGenesisDependsOn(s scenario.Scenario) []byte {
-	floods := slices.Concat(s.Floods(protocol.Ashgrove), s.Floods(protocol.Brindle))
-	s.Name, s.Drain, s.Faults, s.Expect = "", scenario.Duration{}, floods, scenario.Expect{}
+	funded := slices.DeleteFunc(slices.Clone(s.Faults), func(f scenario.Fault) bool { return f.Do != scenario.Flood && f.Do != scenario.Counterfeit })
+	s.Name, s.Drain, s.Faults, s.Expect = "", scenario.Duration{}, funded, scenario.Expect{}
 	text, _ := s.Marshal() // it came from a file, so it has a form as one
 	return text
 }

@@ -105,7 +105,7 @@ func newLoad(b *testing.B, side protocol.Side) *load {
 	l.config = chain.Config{
 		GenesisDir: filepath.Join(b.TempDir(), "state"), ChainID: l.end.ChainID, GasLimit: ledger.DefaultGasLimit, CacheMiB: ledger.DefaultCacheMiB,
 	}
-	must.NoError(b, genesis.Spec{Schedule: schedule, Parties: parties}.Write(b.Context(), side, l.config.GenesisDir, genesis.UserCache()))
+	must.NoError(b, genesis.Spec{Schedule: schedule, Parties: []genesis.Parties{parties}}.Write(b.Context(), side, l.config.GenesisDir, genesis.UserCache()))
 	return l
 }
 
