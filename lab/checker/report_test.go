@@ -184,9 +184,9 @@ func TestReportHasItsKeysAndReadsBack(t *testing.T) {
 func TestDrainWaitsForRefundsAndForTheLoad(t *testing.T) {
 	w := newWorld(t)
 	ends := func(unsent int) bool {
-		return w.checker().seal(func(chain protocol.Side) (int, common.Hash) {
+		return w.checker().seal([]Pending{func(chain protocol.Side) (int, common.Hash) {
 			return unsent, w.published[chain][len(w.published[chain])-1].Header.Hash()
-		}, false)
+		}}, false)
 	}
 	skip := w.deliver(w.finalize(ashgrove, stuck, 100).entry)
 	w.mine(brindle, skip)
@@ -204,7 +204,7 @@ func TestDrainWaitsForRefundsAndForTheLoad(t *testing.T) {
 	cancel()
 	c.Drain(expired, func(protocol.Side) (int, common.Hash) { return 1, common.Hash{} })
 	w.reorg(ashgrove, 1, nil)
-	if err := c.Observe(ashgrove, w.published[ashgrove][len(w.published[ashgrove])-1]); err != nil || !c.Report(w.sent).Drained {
+	if err := c[0].Observe(ashgrove, w.published[ashgrove][len(w.published[ashgrove])-1]); err != nil || !c.Report(w.sent).Drained {
 		t.Errorf("a reorg after the drain changed the verdict: %v", err)
 	}
 }
@@ -213,7 +213,7 @@ func TestRefusesAHistoryWithAGap(t *testing.T) {
 	w := newWorld(t)
 	c := w.checker()
 	w.idle(ashgrove, 3)
-	if err := c.Observe(ashgrove, w.published[ashgrove][0], w.published[ashgrove][2]); err == nil {
+	if err := c[0].Observe(ashgrove, w.published[ashgrove][0], w.published[ashgrove][2]); err == nil {
 		t.Error("block 3 was taken without block 2")
 	}
 }

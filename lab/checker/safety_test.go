@@ -508,7 +508,7 @@ func TestIsSilentOnHonestHistoriesWithReorgs(t *testing.T) {
 				t.Errorf("seed %d: %+v", seed, c)
 			}
 		}
-		if r.Refund.Count == 0 || r.Burns.Owed == 0 || r.Reserve.InFlight != 0 || r.Reserve.Supply != r.Reserve.Backing || !h.checker().Progress().Ended() {
+		if r.Refund.Count == 0 || r.Burns.Owed == 0 || r.Reserve.InFlight != 0 || r.Reserve.Supply != r.Reserve.Backing || !h.checker()[0].Progress().Ended() {
 			t.Errorf("seed %d: %d refunds, %d owed, reserve %+v", seed, r.Refund.Count, r.Burns.Owed, r.Reserve)
 		}
 	}

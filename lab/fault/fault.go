@@ -97,6 +97,7 @@ type Record struct {
 
 // Player plays one run's faults.
 type Player struct {
+	layout     *network.Plan
 	supervisor *supervisor.Supervisor
 	programs   network.Programs
 	say        func(line string)
@@ -131,7 +132,7 @@ func (a *act) ledger() control.Ledger { return a.plan.Ledger(a.target.Chain()) }
 // NewPlayer checks that the plan's network has each target, and that each verb can be played. Unless local, the
 // network's processes belong to other machines.
 func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func(line string)) (*Player, error) {
-	p := &Player{say: say, acts: make([][]*act, len(faults)), ledgers: map[string]*ledgerState{}}
+	p := &Player{layout: plan, say: say, acts: make([][]*act, len(faults)), ledgers: map[string]*ledgerState{}}
 	for _, name := range plan.Scenario.LedgerNames() {
 		p.ledgers[name] = &ledgerState{}
 	}
@@ -151,8 +152,7 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 			}
 			for _, target := range targets {
 				id++
-				view := plan.On(plan.Scenario.RouteOf(target.Ledger()))
-				p.acts[i] = append(p.acts[i], &act{Player: p, Fault: fault, plan: view, id: id, target: target, evidence: Evidence{"target": target}})
+				p.acts[i] = append(p.acts[i], &act{Player: p, Fault: fault, id: id, target: target, evidence: Evidence{"target": target}})
 			}
 		}
 	}
@@ -186,6 +186,7 @@ func (p *Player) Play(ctx context.Context, local *network.Network, start, deadli
 		p.supervisor, p.programs = local.Supervisor, local.Programs
 	}
 	for _, a := range slices.Concat(p.acts...) {
+		a.plan = p.layout.On(p.layout.Scenario.RouteOf(a.target.Ledger())) // Only now does the plan have its ports.
 		p.pending.Add(1)
 		settled := sync.OnceFunc(p.pending.Done)
 		p.running.Go(func() {

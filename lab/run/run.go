@@ -72,7 +72,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	if options.Probe && ctx.Err() == nil {
 		for _, route := range plan.Routes() {
-			r.probe(ctx, route, report)
+			if !report.Routes[route.Scenario.RouteName()].Broken { // whose audit is bound to fail
+				r.probe(ctx, route, report)
+			}
 		}
 	}
 	if r.network != nil {

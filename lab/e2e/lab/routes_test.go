@@ -1,0 +1,50 @@
+package lab
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/lab/checker"
+	"trestle.example/trestle/lab/run"
+	"trestle.example/trestle/lab/scenario"
+)
+
+func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	r := playIn(t, out, "testdata/routes.toml", "--light", "--probe")
+	r.mustHaveCarriedTransfers(t)
+	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Paused {
+		t.Errorf("Brindle has deposits %+v and burns %+v, and paused is %t", r.Deposits, r.Burns, r.Paused)
+	}
+	if killed := r.Faults[0].Evidence; len(killed) != 2 || killed[1]["target"] != "signer-1@cedar" {
+		t.Errorf("killing signer-1 hit %v", killed)
+	}
+
+	var routed struct {
+		Routes map[string]checker.RouteReport
+		Cedar  checker.LedgerReport
+	}
+	var keys map[string]json.RawMessage
+	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &routed))
+	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &keys))
+	if cedar := routed.Routes["cedar"]; !cedar.Broken || !cedar.Paused || cedar.Deposits.Included == 0 || routed.Routes["brindle"].Broken {
+		t.Errorf("the routes are %+v", routed.Routes)
+	}
+	if r.Ashgrove.StateGasPerBlock.Max == 0 || routed.Cedar.StateGasPerBlock.Max == 0 || r.Brindle.StateGasPerBlock.Max != 0 || r.Brindle.BaseFeeWei.Max == 0 {
+		t.Errorf("the blocks are %+v on Ashgrove, %+v on Brindle and %+v on Cedar", r.Ashgrove.BlockUse, r.Brindle.BlockUse, routed.Cedar.BlockUse)
+	}
+	for key := range keys {
+		if key != "cedar" && !slices.Contains(scenario.ReportKeys, key) {
+			t.Errorf("a destination could be called %s, which is a key of the report", key)
+		}
+	}
+}
+
+func TestARunThatNeedsAMissingFeatureIsRefusedByItsKey(t *testing.T) {
+	t.Parallel()
+	refused(t, []string{"run", "testdata/fills.toml", "--out", t.TempDir()}, "traffic[0].fast_share needs fast fills")
+}
