@@ -58,7 +58,7 @@ func poisonNode(ctx context.Context, a *act) (effect, error) {
 			var invented, altered int64
 			for _, proxy := range proxies {
 				transfers, replies := proxy.Tally()
-				invented, altered = invented+int64(transfers), altered+int64(replies)
+				invented, altered = invented+transfers, altered+replies
 			}
 			a.evidence["transfers_invented"], a.evidence["replies_altered"] = invented, altered
 			return nil
