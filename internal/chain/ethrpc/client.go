@@ -81,6 +81,8 @@ type Header struct {
 	BaseFee *big.Int
 	Gas     uint64 // that the block used
 	MaxGas  uint64 // the block's gas limit
+	// IsAmsterdam says that the block has that fork's prices of gas.
+	IsAmsterdam bool
 }
 
 // IsFull reports whether the block may have had too little gas left for a large transaction.

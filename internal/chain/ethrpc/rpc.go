@@ -35,20 +35,21 @@ func Request[T any](ctx context.Context, n *Node, method string, args ...any) (T
 
 // wireHeader trusts the node's block hash instead of computing it, because header fields differ between chains.
 type wireHeader struct {
-	Number  *hexutil.Uint64 `json:"number"`
-	Hash    common.Hash     `json:"hash"`
-	Parent  common.Hash     `json:"parentHash"`
-	Time    hexutil.Uint64  `json:"timestamp"`
-	BaseFee hexutil.Big     `json:"baseFeePerGas"`
-	GasUsed hexutil.Uint64  `json:"gasUsed"`
-	MaxGas  hexutil.Uint64  `json:"gasLimit"`
+	Number   *hexutil.Uint64 `json:"number"`
+	Hash     common.Hash     `json:"hash"`
+	Parent   common.Hash     `json:"parentHash"`
+	Time     hexutil.Uint64  `json:"timestamp"`
+	BaseFee  hexutil.Big     `json:"baseFeePerGas"`
+	GasUsed  hexutil.Uint64  `json:"gasUsed"`
+	MaxGas   hexutil.Uint64  `json:"gasLimit"`
+	Accesses *common.Hash    `json:"blockAccessListHash,omitempty"` // EIP-7928, which came with Amsterdam
 }
 
 func (w wireHeader) decode() (Header, error) {
 	if w.Number == nil || w.Hash == (common.Hash{}) {
 		return Header{}, errors.New("the node sent a block without its number or hash")
 	}
-	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed), uint64(w.MaxGas)}, nil
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed), uint64(w.MaxGas), w.Accesses != nil}, nil
 }
 
 // HeaderByHash implements Client.

@@ -136,6 +136,8 @@ func (r *run) canRest(at position) bool {
 		return false
 	case r.slot == nil:
 		return !r.isOnce() && !r.account.hasRoom()
+	case r.slot.at.isAmsterdam != at.head.IsAmsterdam: // The new prices may have left its transaction short of gas.
+		return false
 	}
 	return r.slot.isAccepted && at.included <= r.slot.nonce && !r.waitingSince(r.slot, at).hasWaited(at, bumpAfter)
 }

@@ -22,11 +22,12 @@ const (
 
 // moment is a ledger's height, and a time at which it was the newest.
 type moment struct {
-	block uint64
-	time  time.Time
+	block       uint64
+	time        time.Time
+	isAmsterdam bool
 }
 
-func momentAt(head ethrpc.Header) moment { return moment{head.Number, time.Now()} }
+func momentAt(head ethrpc.Header) moment { return moment{head.Number, time.Now(), head.IsAmsterdam} }
 
 func (m moment) hasWaited(at position, blocks uint64) bool {
 	return at.head.Number >= m.block+blocks || min(time.Since(m.time), time.Since(at.since)) >= time.Duration(blocks)*idleBlock

@@ -189,6 +189,9 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, w
 		return err
 	case ethrpc.IsUnderpriced(err) || ethrpc.IsOverFeeCap(err):
 		return offer()
+	case ethrpc.IsGasTooLow(err) && s.isAccepted:
+		s.floor = raised(s.tx) // A fork has raised its price. No block can hold it, but it still has its place in the mempools.
+		return offer()
 	case ethrpc.IsRefusal(err) && !s.isAccepted:
 		s.floor = nil // No block will pass it over, and no node is known to have it.
 		a.nextVariant()

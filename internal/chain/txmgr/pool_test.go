@@ -39,6 +39,7 @@ type pool struct {
 	baseFee, leastTip int64  // of the next block
 	gasUsed, maxGas   uint64 // likewise
 	isAlone           bool
+	leastGas          uint64
 	refuse            func(tx *types.Transaction, included uint64) error
 	hidesReceipts     bool
 	hidesPending      bool
@@ -67,6 +68,7 @@ func (p *pool) extend(txs []*types.Transaction) {
 	b := &block{ethrpc.Header{
 		Number: uint64(len(p.chain)), Hash: common.BigToHash(big.NewInt(int64(len(p.blocks) + 1))), Time: uint64(time.Now().Unix()), BaseFee: big.NewInt(p.baseFee),
 		Gas: p.gasUsed, MaxGas: p.maxGas,
+		IsAmsterdam: p.leastGas > 0,
 	}, txs}
 	p.chain, p.blocks[b.Hash] = append(p.chain, b), b
 }
@@ -77,7 +79,7 @@ func (p *pool) mine(blocks int) {
 		time.Sleep(time.Second)
 		p.locked(func() {
 			txs := slices.Clip(p.tip().txs)
-			for tx := p.pending[uint64(len(txs))]; tx != nil && tx.GasFeeCap().Int64() >= p.baseFee && tx.GasTipCap().Int64() >= p.leastTip; tx = p.pending[uint64(len(txs))] {
+			for tx := p.pending[uint64(len(txs))]; tx != nil && !p.isShortOfGas(tx) && tx.GasFeeCap().Int64() >= p.baseFee && tx.GasTipCap().Int64() >= p.leastTip; tx = p.pending[uint64(len(txs))] {
 				txs = append(txs, tx)
 				delete(p.pending, tx.Nonce())
 			}
@@ -218,6 +220,8 @@ func (p *pool) Send(_ context.Context, tx *types.Transaction) error {
 		p.offered = append(p.offered, tx)
 		included, old := uint64(len(p.tip().txs)), p.pending[tx.Nonce()]
 		switch {
+		case p.isShortOfGas(tx):
+			return none, refusal("insufficient gas for floor data gas cost")
 		case tx.Nonce() < included:
 			return none, refusal("nonce too low")
 		case old != nil && old.Hash() == tx.Hash():
