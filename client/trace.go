@@ -42,6 +42,16 @@ func (tr *tracer) unknown(isFinal bool, format string, args ...any) error {
 	return &UnknownError{AsOf: asOf, blocks: asOf.Blocks(tr.client.deployment), detail: fmt.Sprintf(format, args...), isFinal: isFinal}
 }
 
+// noTransfer is the answer for a transaction that succeeded. Until that is final, a call through a contract may do otherwise on another branch.
+func (tr *tracer) noTransfer(on *view, tx transfer.Tx) error {
+	asOf, isFinal := tr.views.asOf(), tx.Confirmations.Reached()
+	detail := fmt.Sprintf("Transaction %s ran in %s block %d, and neither sent nor delivered a transfer", tx.Hash, on.name, tx.Block)
+	if on.side == protocol.Brindle {
+		detail += ". An instant payment is such a transaction, because it does not cross the bridge"
+	}
+	return &UnknownError{asOf, &Ran{on.side.String(), tx.Block, isFinal}, asOf.Blocks(tr.client.deployment), detail, isFinal}
+}
+
 // trace describes an entry of an outbox, and its refund if it has one.
 func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (transfer.Transfer, error) {
 	s, err := tr.snapshot(ctx, direction)

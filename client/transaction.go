@@ -157,8 +157,7 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 		return nil, tr.unknown(false, "Transaction %s is in %s block %d, and delivered entries that their source does not show. "+
 			"The source's nodes may be behind, or the delivery forged", tx, source.name, placed.Block)
 	}
-	// A call through a contract may do otherwise on another branch.
-	return nil, tr.unknown(placed.Confirmations.Reached(), "Transaction %s is in %s block %d, and neither sent nor delivered a transfer", tx, source.name, placed.Block)
+	return nil, tr.noTransfer(source, placed)
 }
 
 func isDelivery(event bridge.Event) bool {

@@ -21,6 +21,7 @@ const logsOf = (logs: unknown): object[] => (logs as unknown[]).map((log) => pic
 
 /** SECURITY: kinds of node add fields of their own, so only these are compared, and nothing else is passed on. */
 const shapes: Record<string, (reply: unknown) => unknown> = {
+  eth_getBlockByHash: (block) => pick(block, blockFields),
   eth_getBlockByNumber: (block) => pick(block, blockFields),
   eth_getLogs: logsOf,
   eth_getTransactionByHash: (tx) => pick(tx, ['hash', 'blockNumber', 'from', 'to', 'input', 'value']),

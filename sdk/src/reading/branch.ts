@@ -62,9 +62,10 @@ async function hashByParents(ledger: Ledger, block: Descendant, number: bigint):
 const otherBranch = ({ name }: Ledger, number: bigint): Error =>
   new Error(`The node of ${name} showed block ${number} of another branch than it has now. Try again.`)
 
-/** Throws if a block is shown to be no ancestor of another. */
+/** Throws if a block is shown to be no ancestor of another. Only a finality tag is ever far back, and that is final whoever shows it. */
 export async function checkAncestor(ledger: Ledger, older: Block, newer: Descendant): Promise<void> {
-  if (((await ancestorOf(ledger, newer, older.number)) ?? older.hash) !== older.hash) throw otherBranch(ledger, older.number)
+  const hashOf = older.number + mostParents < newer.number ? hashInState : ancestorOf
+  if (((await hashOf(ledger, newer, older.number)) ?? older.hash) !== older.hash) throw otherBranch(ledger, older.number)
 }
 
 /** Throws unless the blocks of some logs are of the head's branch. Of one that is too old for its state, the nodes are believed. */

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"errors"
+	"math/big"
+	"testing"
+
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestATransactionThatRanAndIsNoTransferSaysWhere(t *testing.T) {
+	w := audittest.NewDeep(t, [3]uint32{2, 2, 2}, alice.Address())
+	w.Must(w.Brindle.Mine(evmtest.Tx{From: alice.Address(), To: w.Deployment.Brindle.Token, Data: token.PackTransfer(creditor, big.NewInt(1))}))
+	block := *w.Brindle.Tip()
+	for _, isFinal := range []bool{false, true} {
+		_, err := statusOfTx(t, w, protocol.Payouts, block.Logs[0].TxHash)
+		if unknown, ok := errors.AsType[*UnknownError](err); !ok || unknown.Ran == nil || *unknown.Ran != (Ran{"brindle", block.Number, isFinal}) {
+			t.Errorf("it gives %v", err)
+		}
+		w.Brindle.Pass(1)
+	}
+}
