@@ -11,7 +11,7 @@ const orderOf = (reference: string): Order => deposit({ to, amount: '2', referen
 const stranger = (): Address => privateKeyToAddress(generatePrivateKey())
 const ignore = (): Promise<never> => new Promise(() => {})
 const isPrompt = /^eth_(sign|sendTransaction)/
-const none = { payments: [], treasury: false }
+const none = { payments: [] }
 
 /** Makes the timers of one length fire at once. */
 function skip(milliseconds: number): void {

@@ -257,13 +257,12 @@ await play({
     const unwanted = { account, direction: 'deposits', references: ['unwanted'] } as const
     const signed = await authorize(trestle, { account, order: { ...order, reference: 'unwanted' } })
     client.seen.minBlock = `brindle:${await node('brindle').getBlockNumber({ cacheTime: 0 })}`
-    await assert.rejects(cancel(client, unwanted), { code: 'invalid_config', message: /transport for brindle/ })
-    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['half_cancelled'])
+    for (const each of [client, trestle]) assert.deepEqual((await cancel(each, unwanted)).states, ['cancelled'])
+    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['cancelled'])
     for (const action of [send, authorize])
-      await assert.rejects(action(trestle, { account, order: signed.order }), /Cancel it again/)
-    assert.match(String((await submitBatch(trestle, { account, authorizations: [signed] }))[0]?.error), /Cancel it again/)
-    assert.deepEqual((await cancel(trestle, unwanted)).states, ['cancelled'])
-    assert.deepEqual((await lookUp(trestle, { from, ...unwanted, direction: 'payouts' })).states, ['cancelled'])
+      await assert.rejects(action(trestle, { account, order: signed.order }), { name: 'CancelledError' })
+    assert.match(String((await submitBatch(trestle, { account, authorizations: [signed] }))[0]?.error), /CancelledError/)
+    assert.deepEqual((await lookUp(trestle, { from, ...unwanted, direction: 'payouts' })).states, ['unused'])
   },
 
   // An instant payment shares its sender's references with burns, and is not the same payment.

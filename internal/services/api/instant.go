@@ -24,9 +24,8 @@ type instantRequest struct {
 
 // InstantPayments has those of a sender's texts that have paid on Brindle, without crossing the bridge.
 type InstantPayments struct {
-	Payments   []InstantPayment `json:"payments" nullable:"false"`
-	IsTreasury bool             `json:"treasury" doc:"The sender has sent linked batches on Brindle, as a gateway does, so it may make more."`
-	AsOf       AsOf             `json:"as_of"`
+	Payments []InstantPayment `json:"payments" nullable:"false"`
+	AsOf     AsOf             `json:"as_of"`
 }
 
 // InstantPayment is one of them.
@@ -63,13 +62,7 @@ func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common
 	tip, end := tips[protocol.Brindle], s.contracts.Brindle
 	nodes := s.nodesAt(protocol.Brindle, tip)
 	record := tip.State.Contracts.References
-	answers, err := bridge.Bundle(ctx, nodes, tip.Hash,
-		bridge.Question{To: record, Input: bridge.References.PackLookUp(sender, refs), Size: 64 + 64*len(refs)},
-		bridge.Word(record, bridge.References.PackLastLink(sender)))
-	if err != nil || answers[1] == nil {
-		return none, s.nodesFailed(protocol.Brindle)
-	}
-	uses, err := bridge.References.UnpackLookUp(answers[0])
+	uses, err := bridge.View(ctx, nodes, record, tip.Hash, bridge.References.PackLookUp(sender, refs), bridge.References.UnpackLookUp)
 	if err != nil || len(uses) != len(refs) {
 		return none, s.nodesFailed(protocol.Brindle)
 	}
@@ -101,7 +94,7 @@ func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common
 			payments[len(payments)-1].Final = isFinal
 		}
 	}
-	return InstantPayments{payments, common.Hash(answers[1]) != common.Hash{}, s.asOf(tips)}, nil
+	return InstantPayments{payments, s.asOf(tips)}, nil
 }
 
 // paidText names a text's payment. Final ones are kept, so that a search which node_rate ends goes on where it was.

@@ -17,7 +17,7 @@ import (
 
 // Reference is what a ledger says of one sender's reference.
 type Reference struct {
-	State string `json:"state" enum:"unused,paid,cancelled,half_cancelled,expired,unrecorded" doc:"half_cancelled: it is a treasury's text that no deposit can pay, though an instant payment that is already signed could. expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it."`
+	State string `json:"state" enum:"unused,paid,cancelled,expired,unrecorded" doc:"expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it."`
 	Final bool   `json:"final" doc:"It is paid, cancelled or expired, so deep that no reorg is expected to undo that. Only a final cancelled shows that a payment will never be made."`
 	AsOf  AsOf   `json:"as_of"`
 }
@@ -87,7 +87,6 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 	if answer.State, err = stateAt(tip.Hash); err != nil {
 		return Reference{}, s.nodesFailed(side)
 	}
-	mayBeFinal := true
 	if texts := slices.DeleteFunc(words, isNumbered); side == protocol.Ashgrove && answer.State != "paid" && len(texts) > 0 {
 		instant, err := s.findInstant(ctx, tips, common.HexToAddress(request.Sender), texts)
 		if err != nil {
@@ -95,18 +94,9 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 		} else if len(instant.Payments) > 0 {
 			return Reference{"paid", instant.Payments[0].Final, answer.AsOf}, nil
 		}
-		if answer.State == "cancelled" && instant.IsTreasury { // SECURITY: it can be paid instantly until Brindle has used it up too.
-			there, err := s.reference(ctx, &referenceRequest{Direction: protocol.Payouts, Sender: request.Sender, Label: request.Label})
-			if err != nil {
-				return Reference{}, err
-			} else if there.State == "unused" || there.State == "unrecorded" {
-				return Reference{"half_cancelled", false, there.AsOf}, nil
-			}
-			mayBeFinal = there.Final && (there.State == "cancelled" || there.AsOf.Brindle == answer.AsOf.Brindle)
-		}
 	}
 	final := history.At(tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number))
-	if mayBeFinal && answer.State != "unused" && answer.State != "unrecorded" && final != nil && history.Has(tip.Number, tip.Hash) {
+	if answer.State != "unused" && answer.State != "unrecorded" && final != nil && history.Has(tip.Number, tip.Hash) {
 		then, err := stateAt(final.Hash) // The nodes may have pruned it.
 		answer.Final = err == nil && then == answer.State
 	}

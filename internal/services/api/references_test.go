@@ -77,7 +77,7 @@ func TestACancelledReferenceIsToldFromAnUnusedOne(t *testing.T) {
 	r.refuses(path+"&number=2", http.StatusServiceUnavailable, "do not answer")
 }
 
-func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
+func TestACancelledTextStaysCancelledOnceItsAccountIsATreasury(t *testing.T) {
 	r := startReplica(t)
 	expect := func(state string, isFinal bool) {
 		t.Helper()
@@ -95,8 +95,6 @@ func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
 	call(protocol.Ashgrove, cancel)
 	expect("cancelled", true)
 	call(protocol.Brindle, bridge.References.PackLink(alice, bindings.Link{Id: common.Hash{1}}))
-	expect("half_cancelled", false)
-	call(protocol.Brindle, cancel)
 	expect("cancelled", true)
 }
 

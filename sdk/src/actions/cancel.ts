@@ -6,7 +6,7 @@ import type { Direction } from '../model/deployment.ts'
 import { RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { spareGasOf } from '../paying/groups.ts'
-import { paysInstantly, unpaidTexts, withInstant } from '../paying/instant.ts'
+import { withInstant } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { isFinal, refuseUnclean } from '../paying/paid.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
@@ -36,7 +36,6 @@ export const cancel = sending(
     const { uses, asOf } = await cancelOn(trestle, source, references, options)
     // This comes last, so that a cancellation is sent even while Brindle is out of reach.
     try {
-      await cancelInstant(trestle, source, uses, options)
       return { states: await withInstant(trestle, source, uses, options), asOf }
     } catch (cause) {
       if (cause instanceof RefusedError && cause.code === 'invalid_config') {
@@ -47,16 +46,6 @@ export const cancel = sending(
     }
   },
 )
-
-/** SECURITY: a gateway can pay a deposit's text on Brindle, and only that ledger can stop a batch that is on its way to it. */
-async function cancelInstant(trestle: Trestle, source: Ledger, uses: Use[], options: SenderOptions): Promise<void> {
-  const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
-  if (!texts[0] || !(await paysInstantly(trestle, source, texts[0], options))) return
-  if (!brindle)
-    throw new RefusedError('An instant payment may still use the text. Add a transport for brindle.', { code: 'invalid_config' })
-  const references = texts.map(({ reference }) => reference)
-  await cancelOn(trestle, brindle, references, options)
-}
 
 async function cancelOn(
   trestle: Trestle,

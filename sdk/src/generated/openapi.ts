@@ -642,8 +642,6 @@ export interface components {
         InstantPayments: {
             as_of: components["schemas"]["AsOf"];
             payments: components["schemas"]["InstantPayment"][];
-            /** @description The sender has sent linked batches on Brindle, as a gateway does, so it may make more. */
-            treasury: boolean;
         };
         LaneUse: {
             burst_room: string;
@@ -880,10 +878,10 @@ export interface components {
             /** @description It is paid, cancelled or expired, so deep that no reorg is expected to undo that. Only a final cancelled shows that a payment will never be made. */
             final: boolean;
             /**
-             * @description half_cancelled: it is a treasury's text that no deposit can pay, though an instant payment that is already signed could. expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it.
+             * @description expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it.
              * @enum {string}
              */
-            state: "unused" | "paid" | "cancelled" | "half_cancelled" | "expired" | "unrecorded";
+            state: "unused" | "paid" | "cancelled" | "expired" | "unrecorded";
         };
         Replacement: {
             account: Hex;

@@ -1,7 +1,7 @@
-// SECURITY: a gateway's instant payment stands for a deposit, though only Brindle records its text. So a deposit with a text is
-// sent only once Brindle, or the API, has shown that it would not pay one again.
+// SECURITY: gateways up to 47ddc915 paid texts instantly, in place of deposits, and only Brindle records those. So a deposit with a
+// text is sent only once Brindle, or the API, has shown that it would not pay one again.
 import { type Address, type Hash, parseAbi } from 'viem'
-import { getTransactionCount, readContract } from 'viem/actions'
+import { readContract } from 'viem/actions'
 import type { Schemas } from '../api.ts'
 import type { Ledger, Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
@@ -10,12 +10,12 @@ import { CannotTellError, describe, RefusedError, TrestleError } from '../model/
 import type { Order } from '../model/order.ts'
 import { refOf } from '../model/reference.ts'
 import { ConflictError, ReferenceUsedError } from '../model/used.ts'
-import { type Abortable, nextTick } from '../plumbing/poll.ts'
+import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, type Head, readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { refsPerRequest } from '../reading/shared-api.ts'
-import { paidUsesOf, type ReferenceState, type Use, usesOf } from '../reading/uses.ts'
+import { paidUsesOf, type ReferenceState, type Use } from '../reading/uses.ts'
 import type { Attempts } from '../transactions/job.ts'
 import { type PaymentLookup, paymentsOf, type Sent, type Told, tellPayment } from './paid.ts'
 
@@ -56,12 +56,11 @@ export async function withInstant(
   const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
   const find = async () =>
     brindle ? byNode(brindle, texts, await headOf(trestle, brindle, options)) : byApi(trestle, source, texts)
-  const open = await halfCancelled(trestle, source, uses, options) // It comes first, so that no payment falls between the two.
   const paid = new Set<Use['reference']>((texts.length > 0 ? await find() : []).map(({ reference }) => reference))
-  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : open.has(reference) ? 'half_cancelled' : state))
+  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state))
 }
 
-/** Is the lookup's `result`, but calls no deposit's text cancelled which Brindle has paid, or still may. */
+/** Is the lookup's `result`, but calls no deposit's text cancelled which Brindle has paid. */
 export async function resultOf(trestle: Trestle, lookup: PaymentLookup, options: Options, attempts?: Attempts): Promise<Sent> {
   try {
     return lookup.result(attempts)
@@ -69,55 +68,15 @@ export async function resultOf(trestle: Trestle, lookup: PaymentLookup, options:
     const [{ source, from }, used] = [lookup, error instanceof ReferenceUsedError ? error.used : []]
     const cancelled = used.flatMap(({ reference, state }) => (state === 'cancelled' ? { from, reference, state } : []))
     if ((await withInstant(trestle, source, cancelled, options)).every((state) => state === 'cancelled')) throw error
-    throw new RefusedError(
-      'No deposit can use the reference, but an instant payment has, or still may. Cancel it again to learn which.',
-    )
+    throw new RefusedError('No deposit can use the reference, but an instant payment has paid it.')
   }
-}
-
-/** Returns those of a treasury's texts that Ashgrove has cancelled, and Brindle can still pay. */
-async function halfCancelled(
-  trestle: Trestle,
-  source: Ledger,
-  uses: readonly Known[],
-  options: Options,
-): Promise<Set<Use['reference']>> {
-  const [texts, brindle] = [
-    unpaidTexts(
-      source,
-      uses.filter(({ state }) => state === 'cancelled'),
-    ),
-    trestle.ledgers.payouts,
-  ]
-  let states: string[] = []
-  if (texts[0] && brindle) {
-    const head = await headOf(trestle, brindle, options)
-    if (await hasTreasury(brindle, texts, head)) states = (await usesOf(brindle, texts, head)).map(({ state }) => state)
-  } else if (texts[0] && (await paysInstantly(trestle, source, texts[0], options))) {
-    for (const { from, reference } of texts) {
-      states.push(await source.unlessAborted(() => trestle.sharedApi.stateOnBrindle(from, refOf(reference), options.signal)))
-    }
-  }
-  return new Set(texts.filter((_, i) => states[i] === 'unused' || states[i] === 'unrecorded').map(({ reference }) => reference))
 }
 
 /** Returns the texts for which an instant payment could stand. */
-export function unpaidTexts(source: Ledger, uses: readonly Known[]): Text[] {
+function unpaidTexts(source: Ledger, uses: readonly Known[]): Text[] {
   return uses.flatMap(({ from, reference, state }) =>
     source.side === 'ashgrove' && typeof reference === 'string' && state !== 'paid' ? { from, reference } : [],
   )
-}
-
-/** Whether the sender of a text makes instant payments. Its first may be pending, so this waits for its pending transactions. */
-export async function paysInstantly(trestle: Trestle, source: Ledger, text: Text, options: Options): Promise<boolean> {
-  const [brindle, address] = [trestle.ledgers.payouts, text.from]
-  if (!brindle) return (await ask(trestle, source, address, [refOf(text.reference)])).treasury
-  const pending = await getTransactionCount(brindle.node, { address, blockTag: 'pending' })
-  for (; ; await nextTick(trestle.pollingInterval, options.signal)) {
-    const head = await headOf(trestle, brindle, options)
-    if (await hasTreasury(brindle, [text], head)) return true
-    if ((await getTransactionCount(brindle.node, { address, blockHash: head.hash })) >= pending) return false
-  }
 }
 
 async function headOf(trestle: Trestle, brindle: Ledger, options: Options): Promise<Head> {

@@ -58,11 +58,6 @@ export class SharedApi {
     return (await replyTo(this.#join(route, recipients), unlessAborted)).addresses
   }
 
-  async stateOnBrindle(sender: Address, ref: Hash, signal?: AbortSignal): Promise<Schemas['Reference']['state']> {
-    const query = { direction: 'payouts', sender, ref } as const
-    return (await this.#inTurn(() => answer(this.#api.GET('/v1/references', { params: { query }, signal })), signal)).state
-  }
-
   #join<Reply>(route: Route<Reply>, items: readonly Hex[]): Question<Reply> {
     let question = this.#unsent.get(route.key) as Question<Reply> | undefined
     if (!question || question.stop.signal.aborted || question.items.size + items.length > route.most) {

@@ -14,10 +14,9 @@ import { cancelledIn } from './search.ts'
 import { oldBatchesOf } from './version1.ts'
 
 /**
- * `expired` is a number behind the window. It may or may not have been paid, and never will be now. `half_cancelled` is a treasury's
- * text that no deposit can pay, though an instant payment that is already signed could, until it is cancelled again.
+ * `expired` is a number behind the window. It may or may not have been paid, and never will be now.
  */
-export type ReferenceState = 'unused' | 'paid' | 'cancelled' | 'half_cancelled' | 'expired'
+export type ReferenceState = 'unused' | 'paid' | 'cancelled' | 'expired'
 
 export type Question = { from: Address; reference: Reference }
 
