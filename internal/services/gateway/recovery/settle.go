@@ -28,45 +28,85 @@ func Settle(ctx context.Context, config Config, decisions map[string]Decision) e
 	left := maps.Clone(decisions)
 	var refusals []error
 	err := config.eachDoubted(ctx, func(b store.Batch, doubts []Doubt) error {
-		decided := map[int64]payments.Progress{}
-		var report strings.Builder
+		var all []settlement
 		for i := range doubts {
 			d := &doubts[i]
-			decision, isNamed := left[d.ID]
-			if delete(left, d.ID); !isNamed {
-				continue
-			}
-			if next, err := config.decide(ctx, d, decision); err != nil {
-				refusals = append(refusals, fmt.Errorf("%s is still in doubt: %w", d.ID, err))
-			} else {
-				decided[b.Members[i].Seq] = next
-				fmt.Fprintln(&report, strings.TrimSpace(fmt.Sprintf("%s is settled as %s. %s", d.ID, decision, next.Reason.Message)))
+			if decision, isNamed := left[d.ID]; isNamed {
+				one := settlement{id: d.ID, seq: b.Members[i].Seq, decision: decision}
+				one.next, one.err = d.decide(decision)
+				if one.err == nil && decision == Unpaid && d.needsMakingGood() {
+					one.makeGoodWith(d)
+				}
+				all = append(all, one)
+				delete(left, d.ID)
 			}
 		}
-		if len(decided) == 0 {
-			return nil
-		}
-		err := config.Store.Settle(ctx, b.Number, decided)
-		if err == nil {
-			_, err = fmt.Fprint(config.Out, report.String())
+		err := config.carryOut(ctx, b.Number, all)
+		for i := range all {
+			if all[i].err != nil {
+				refusals = append(refusals, fmt.Errorf("%s is still in doubt: %w", all[i].id, all[i].err))
+			}
 		}
 		return err
 	})
-	if err != nil {
-		return err
+	if ids := slices.Sorted(maps.Keys(left)); err == nil && len(ids) > 0 {
+		err = fmt.Errorf("nothing has changed for %d of the IDs, such as %s: %w", len(ids), ids[0], store.ErrNotInDoubt)
 	}
-	for _, id := range slices.Sorted(maps.Keys(left)) {
-		refusals = append(refusals, fmt.Errorf("%s: %w", id, store.ErrNotInDoubt))
+	return errors.Join(append(refusals, err)...)
+}
+
+// settlement is what a decision does to one payment.
+type settlement struct {
+	id       string
+	seq      int64
+	decision Decision
+	next     payments.Progress
+	again    store.Payment // which makes it good, unless it has no Key
+	err      error
+}
+
+// carryOut stores those settlements of a batch that have no error, and sets that of any whose new payment is refused.
+func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) error {
+	var submissions []store.Submission
+	var submitted []*settlement
+	for i := range all {
+		if all[i].again.Key != "" {
+			submissions, submitted = append(submissions, store.Submission{Payment: all[i].again}), append(submitted, &all[i])
+		}
 	}
-	return errors.Join(refusals...)
+	if len(submissions) > 0 {
+		answers, err := c.Store.Accept(ctx, submissions)
+		if err != nil {
+			return err
+		}
+		for i := range answers {
+			submitted[i].err = answers[i].Err
+		}
+	}
+	decided := map[int64]payments.Progress{}
+	var report strings.Builder
+	for i := range all {
+		if one := &all[i]; one.err == nil {
+			decided[one.seq] = one.next
+			fmt.Fprintln(&report, strings.TrimSpace(fmt.Sprintf("%s is settled as %s. %s", one.id, one.decision, one.next.Reason.Message)))
+		}
+	}
+	if len(decided) == 0 {
+		return nil
+	}
+	err := c.Store.Settle(ctx, batch, decided)
+	if err == nil {
+		_, err = fmt.Fprint(c.Out, report.String())
+	}
+	return err
 }
 
 // decide returns the progress that a decision gives a payment.
-func (c Config) decide(ctx context.Context, d *Doubt, decision Decision) (next payments.Progress, _ error) {
+func (d *Doubt) decide(decision Decision) (next payments.Progress, _ error) {
 	next = d.Progress
 	switch status := payments.Status(decision); {
 	case decision == Unpaid:
-		return c.payAgain(ctx, d)
+		return d.asUnpaid()
 	case d.Status.Ended() && status != d.Status:
 		return next, fmt.Errorf("it has ended as %s, which never changes, so say that or %s", d.Status, Unpaid)
 	case status == d.Shown.Status:
@@ -80,10 +120,8 @@ func (c Config) decide(ctx context.Context, d *Doubt, decision Decision) (next p
 	return next, nil
 }
 
-// payAgain has a payment sent again. One that has ended keeps its end, and a new one makes it good.
-//
-// SECURITY: the new one's key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
-func (c Config) payAgain(ctx context.Context, d *Doubt) (next payments.Progress, _ error) {
+// asUnpaid queues a payment again, unless it has ended.
+func (d *Doubt) asUnpaid() (next payments.Progress, _ error) {
 	isUndelivered := d.Shown.Status == payments.Refunded || d.Shown.Reason.Code == "void_refunded"
 	switch {
 	case !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || errors.Is(d.Unread, client.ErrUnrepaired)):
@@ -94,21 +132,25 @@ func (c Config) payAgain(ctx context.Context, d *Doubt) (next payments.Progress,
 		return payments.Progress{Status: payments.Queued}, nil
 	}
 	next = d.Progress
-	if next.Reason = (payments.Reason{Code: store.Settled, Message: "A deep reorg erased it."}); d.Sponsored || d.Refill || d.Status != payments.Succeeded {
-		return next, nil
-	}
-	again := store.Payment{Key: "again-" + d.ID, Route: store.Deposits, Request: payments.Request{
+	next.Reason = payments.Reason{Code: store.Settled, Message: "A deep reorg erased it."}
+	return next, nil
+}
+
+func (d *Doubt) needsMakingGood() bool {
+	return d.Status == payments.Succeeded && !d.Sponsored && !d.Refill
+}
+
+// makeGoodWith adds a new payment in place of one that keeps its end.
+//
+// SECURITY: its key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
+func (s *settlement) makeGoodWith(d *Doubt) {
+	s.again = store.Payment{Key: "again-" + d.ID, Route: store.Deposits, Request: payments.Request{
 		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
 	if d.Speed == payments.Instant {
-		again.Route = store.Instant
+		s.again.Route = store.Instant
 	} else if d.Direction == protocol.Payouts {
-		again.Route = store.Burns
+		s.again.Route = store.Burns
 	}
-	answers, err := c.Store.Accept(ctx, []store.Submission{{Payment: again}})
-	if err != nil {
-		return next, err
-	}
-	next.Reason.Message += fmt.Sprintf(" The payment with the key %s makes it good.", again.Key)
-	return next, answers[0].Err
+	s.next.Reason.Message += " The payment with the key " + s.again.Key + " makes it good."
 }
