@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
-	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body.")
+	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body, unless it was refused.")
 	if !config.OpenLimits {
 		say("API keys that have daily limits make no new payments until midnight UTC, since what they have spent may be lost. --open-limits lifts that.")
 	}
