@@ -18,6 +18,7 @@ But SQLite sums a page for the log before the VFS sees it, and drops the log fro
 `TestTheLogOfACheckedFileSurvivesACrashAndAnotherProgram` covers both.
 
 An older file has no room in its pages. It is copied with `VACUUM INTO`, after a check of integrity, since checksums would otherwise vouch for old damage. A backup that `sqlite3` wrote takes the same way.
+That check cannot see damage inside a row, so the runbook's backup is now `trestle gateway backup`, which reads and writes through the checksums.
 
 ## PostgreSQL: a second record of each key
 
@@ -34,3 +35,19 @@ The plan was to require `data_checksums`. Two things spoke against relying on th
 | A second table of keys | Chosen. Both copies must be hidden for a key to look new |
 
 `trestle init gateway` turns `data_checksums` on for all the rest, and the doctor asks for them.
+
+## Cost
+
+`BenchmarkLoad` at 3,000 payments a second for 8 s, before and after schema 13, in three alternating runs on a machine that was busy. The receipts and the clock's changes are in it too, and were not timed apart.
+
+| For each payment | Before | After |
+| --- | --- | --- |
+| SQLite: CPU, µs | 168, 196, 184 | 192, 198, 199 |
+| SQLite: p99, ms | 23, 21, 32 | 23, 22, 47 |
+| SQLite: bytes | 301 | 304 |
+| PostgreSQL: the gateway's CPU, µs | 155, 160, 166 | 175, 180, 173 |
+| PostgreSQL: the server's CPU, µs | 82, 88, 92 | 109, 113, 106 |
+| PostgreSQL: p99, ms | 23, 24, 40 | 25, 26, 24 |
+| PostgreSQL: bytes, and bytes of log | 464, 689 | 514, 882 |
+
+The second record is one more index that is written at random, and it is never pruned. That was not measured on a database that is larger than its memory.

@@ -12,7 +12,7 @@ import (
 
 func gatewayCommand() *cobra.Command {
 	command := serviceCommand("gateway", "Take a company's payments over HTTP, and pay each once", gateway.LoadConfig, gateway.Run)
-	command.AddCommand(apiKeyCommand(), recoverCommand(), doubtsCommand(), settleCommand(), forgetWebhookCommand(), forgetOldKeysCommand())
+	command.AddCommand(apiKeyCommand(), backupCommand(), recoverCommand(), doubtsCommand(), settleCommand(), forgetWebhookCommand(), forgetOldKeysCommand())
 	return command
 }
 

@@ -114,3 +114,28 @@ func TestAKeyThatWasRefusedOrRecoveredIsMissedIfItsRowIsHidden(t *testing.T) {
 		f.expectStop(one)
 	}
 }
+
+func TestABackupNeitherCopiesDamageNorHidesItsOwn(t *testing.T) {
+	t.Parallel()
+	folder, pruned := t.TempDir(), IDOf("1")
+	f := replicaOf(t, filepath.Join(folder, "gateway.db")).lead(time.Minute)
+	f.withKeys()
+	whole, damaged := filepath.Join(folder, "whole.db"), filepath.Join(folder, "damaged.db")
+	for _, path := range []string{whole, damaged} {
+		f.is(f.BackUp(t.Context(), path), nil)
+	}
+	f.is(f.BackUp(t.Context(), whole), os.ErrExist)
+	f.Close()
+	for _, path := range []string{f.location, damaged} {
+		flip(path, leafOfTable, append([]byte{0}, pruned[8:]...))
+	}
+
+	restored := replicaOf(t, whole)
+	f.is(restored.CheckWhole(t.Context()), nil)
+	f.equal(ok(restored.NeedsRecovery(t.Context())), isCopy)
+	f.is(replicaOf(t, damaged).CheckWhole(t.Context()), ErrForeign)
+	f = replicaOf(t, f.location)
+	f.is(f.BackUp(t.Context(), filepath.Join(folder, "next.db")), errCorrupt)
+	f.is(errOf(os.Stat(filepath.Join(folder, "next.db"))), os.ErrNotExist)
+	f.is(f.tryAccept("new"), ErrStale)
+}

@@ -108,7 +108,7 @@ func (t *session) saveState() {
 	old := t.version
 	t.version = max(old, t.store.version.Load(), t.state.Receipts.Floor) + 1
 	t.state.Receipts.sign(t.store.name, t.version)
-	t.state.Latest = max(t.state.Latest, t.now)
+	t.state.Latest = max(t.state.Latest, t.now, t.store.ledgerTime.Load())
 	body, _ := json.Marshal(t.state) // A state always encodes.
 	t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
 }
