@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
@@ -256,5 +257,19 @@ func TestATagBeyondTheHeadOfALoneLoadBalancerMakesNoOtherBranchFinal(t *testing.
 	}
 	if got, err := dialed(t, w, current).ashgrove.at(kept).nodes.HeaderByTag(t.Context(), "finalized"); got.Hash != kept.Hash {
 		t.Errorf("its replacement has the tag %d: %v", got.Number, err)
+	}
+}
+
+func TestAnOldAccountsNewPaymentPassesItsChecksThroughAnyOneURL(t *testing.T) {
+	t.Parallel()
+	key := evmtest.Key("old account")
+	w := audittest.New(t, key.Address())
+	w.Send(protocol.Deposits, key.Address(), creditor, protocol.Unit)
+	w.Relay()
+	w.Ashgrove.Pass(300)
+	node := served(t, w.Ashgrove)
+	c := dialed(t, w, evmtest.Balance(t, func(evmtest.Request) string { return node }))
+	if _, err := c.Authorize(t.Context(), key, Deposit(creditor, protocol.Unit, "rent"), time.Hour); err != nil {
+		t.Error(err)
 	}
 }

@@ -12,6 +12,6 @@ Test: go test ./internal/services/coordinator ./internal/chain/txmgr -count 1 -r
 **Fix.** In blocks with room, no sender raises a fee that is already 16 times the going tip plus the base fee. The coordinator then drops its premium, halves the batch while it can, and leaves the smallest to wait.
 Any other premium halves from the ninth success in a row. A pause still rises without that bound. [The decision](../bids-in-blocks-with-room.md) has the options.
 
-**Test.** The first two fail without the bound, in the coordinator, in `Ensure` and in the SDK, and the third without the faster fall.
+**Test.** The coordinator's, that of `Ensure` and the SDK's each fail without the bound, and the premium's without the faster fall. One more shows that batches still shrink until they pass a throttle.
 
 **Cost.** A producer that silently asks over 16 times what the nodes suggest, in blocks that show no such tip, now keeps a transaction waiting. The sender says so, and docs/limits.md has it.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -186,7 +187,7 @@ func (p *party) config() string {
 		p.write("password", "whsec_c2VjcmV0IG9mIHRoZSB3ZWJob29rIGhlcmUh")
 		tables += fmt.Sprintf("[[webhook]]\nname = 'app'\nurl = 'http://127.0.0.1:1/%s'\nsecret_file = 'password'\n", apiKey("webhook"))
 	}
-	return text + fmt.Sprintf(nodes, "ashgrove", p.ashgrove.url(p.name)) + fmt.Sprintf(nodes, "brindle", p.brindle.url(p.name)) + tables
+	return text + fmt.Sprintf(nodes, "ashgrove", p.ashgrove.url(p.name)+ethrpc.OneNode) + fmt.Sprintf(nodes, "brindle", p.brindle.url(p.name)+ethrpc.OneNode) + tables
 }
 
 // launch starts services that the doctor has passed, and waits until they are ready.
