@@ -44,6 +44,8 @@ type Chain struct {
 	// Only Run uses these.
 	settled  int
 	searched uint64 // No open batch is in this block or before it.
+	// doubted counts, from the first batch on, those that a deep reorg may have moved to before their After.
+	doubted int
 }
 
 // NewChain returns a chain that ends with the last batch that was stored. The key must be an ordinary account's.
@@ -204,8 +206,11 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 	if err != nil || done == 0 || at.isAlone {
 		return err
 	}
+	if ch.settled >= ch.doubted {
+		ch.searched = max(ch.searched, open[0].After)
+	}
 	final, err := at.deepestFinal(ctx)
-	if ch.searched = max(ch.searched, open[0].After); err != nil || final <= ch.searched {
+	if err != nil || final <= ch.searched {
 		return err
 	}
 	state, _ := at.state(ctx) // standing has read it.
@@ -221,7 +226,7 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 			}
 			switch place := slices.IndexFunc(open, func(b *openBatch) bool { return b.hash == link.Hash }); {
 			case place > 0:
-				return ch.searchAgain(at)
+				return ch.searchBack(ctx, at, open, link.Previous)
 			case place == 0:
 				if err := ch.settleFirst(ctx, at, open[0], link.ChainEnd, len(tags)); err != nil {
 					return err
@@ -235,13 +240,25 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 		ch.searched = page.To
 	}
 	if last, _ := at.lastLink(ctx, ch.key.Address()); last.Block <= final {
-		return ch.searchAgain(at)
+		return ch.searchBack(ctx, at, open, last)
 	}
 	return nil
 }
 
-func (ch *Chain) searchAgain(at *view) error {
-	ch.searched = 0
+// searchBack follows the chain from a final link to the first open batch, which the search has passed: a node left out its log,
+// or a reorg that was deeper than a lane waits has moved it to an earlier block.
+func (ch *Chain) searchBack(ctx context.Context, at *view, open []*openBatch, from ChainEnd) error {
+	for links, err := range at.linksBack(ctx, ch.key.Address(), from) {
+		if err != nil {
+			return err
+		}
+		for _, link := range links {
+			if link.Hash == open[0].hash {
+				ch.searched, ch.doubted = link.Block-1, ch.settled+len(open)
+				return nil
+			}
+		}
+	}
 	return fmt.Errorf("a batch has run on %s: %w", at.name, errNoLog)
 }
 

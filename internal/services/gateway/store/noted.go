@@ -97,6 +97,27 @@ func (all notesByID) recall(c *candidate) bool {
 	return isNoted
 }
 
+// notedEnds returns, by Seq, how those of the payments that some verdicts end had failed or been cancelled before a loss.
+// An order that a backup has in a batch comes to its end without having met its note.
+func (t *session) notedEnds(verdicts []Verdict) (map[int64]fate, error) {
+	ending := slices.DeleteFunc(slices.Clone(verdicts), func(v Verdict) bool { return !v.Until.IsZero() })
+	if !t.state.HasNotes || len(ending) == 0 {
+		return nil, nil
+	}
+	stored, err := t.selectPayments("seq = ANY($1)", mapped(ending, func(v Verdict) int64 { return v.Seq }))
+	if err != nil {
+		return nil, err
+	}
+	notes, err := notesOf(t, stored...)
+	ends := map[int64]fate{}
+	for _, p := range stored {
+		if n, isNoted := notes.of(p); isNoted && n.isOf(p) && slices.Contains([]fate{wasCancelled, wasFailed, wasSupplanted}, n.fate(p)) {
+			ends[p.Seq] = n.fate(p)
+		}
+	}
+	return ends, err
+}
+
 const reasonLost = "reason_lost"
 
 // restore brings a queued payment back to a fate other than wasAccepted, and returns why it is deferred, if it is.

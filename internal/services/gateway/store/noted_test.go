@@ -76,3 +76,22 @@ func TestAReplacedOrderIsDueOnceItsReferenceIsDelivered(t *testing.T) {
 		f.equal(seqsOf(ok(f.term.Due(f.Context(), SponsoredBurns, 10))), []int64{1})
 	})
 }
+
+// A recovery reviews only queued payments, so an order that its backup has in a batch is judged afresh.
+func TestAnOrderThatIsJudgedAgainAfterALossEndsAsItDid(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.RequireWitness()
+		both, expired := []Submission{order("failed"), order("cancelled")}, payments.Reason{Code: OrderExpired}
+		backup := replicaOf(f.TB, f.TempDir()+"/backup.db").lead(time.Minute)
+		for cancelled, one := range map[string]*fixture{"cancelled": f, "failed": backup} {
+			one.accept(both...)
+			ok(one.Cancel(f.Context(), IDOf(cancelled)))
+		}
+		f.judge(Verdict{Seq: 1, Reason: expired}, Verdict{Seq: 2, Reason: expired})
+		f.is(backup.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
+
+		backup.judge(Verdict{Seq: 1, Reason: expired}, Verdict{Seq: 2, Reason: expired})
+		f.equal(backup.get("failed").Status, payments.Failed)
+		f.equal(backup.get("cancelled").Status, payments.Cancelled)
+	})
+}

@@ -81,12 +81,21 @@ func (t *session) judge(verdicts []Verdict) error {
 	if err != nil {
 		return err
 	}
+	noted, err := t.notedEnds(verdicts)
+	if err != nil {
+		return err
+	}
 	var rows []row
 	var denied []int64
 	var ends []change
 	for _, v := range verdicts {
 		var due int64
-		switch was := deferrals[v.Seq]; {
+		was := deferrals[v.Seq]
+		isCancelled := v.Reason.Code == Cancelling || was.Code == Cancelling && v.Reason.Code != string(client.ReferenceUsed) // It may have been cancelled after it was judged.
+		if end, isNoted := noted[v.Seq]; isNoted && isCancelled != (end == wasCancelled) {
+			v, isCancelled = end.verdict(v.Seq, time.Time{}), end == wasCancelled
+		}
+		switch {
 		case !t.slot(v.Seq).stage.isQueued():
 			return ErrChanged
 		case IsWithheld(was) && !v.Until.IsZero() && v.Reason.Code != was.Code && v.Reason.Code != Cancelling: // It was withheld after it was judged.
@@ -96,7 +105,7 @@ func (t *session) judge(verdicts []Verdict) error {
 			if due = max(v.Until.UnixMicro(), 1); v.Reason.Code == Denied && !IsWithheld(was) {
 				denied = append(denied, v.Seq)
 			}
-		case v.Reason.Code == Cancelling || was.Code == Cancelling && v.Reason.Code != string(client.ReferenceUsed): // It may have been cancelled after it was judged.
+		case isCancelled:
 			t.move(v.Seq, cancelled, 0)
 			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled}})
 		default:

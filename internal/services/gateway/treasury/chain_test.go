@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -162,5 +163,31 @@ func TestAPaymentSaysWhyItIsSentAgainAfterAReorg(t *testing.T) {
 		dropFrom(l, protocol.Ashgrove, p.Await(payments.Sent, string(transfer.ForDepth), one...).Source.Block)
 		p.Await(payments.Sending, store.LedgerBusy, one...)
 		p.Await(payments.Succeeded, "", one...)
+	})
+}
+
+func TestTheChainGoesOnAfterAReorgHasMovedABatchToBeforeItsPlan(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, moved := l.StartPayer(t, t.TempDir(), 10*dollar), some("moved", 1, store.Instant, shop, dollar)
+		payOne(p, "first", store.Instant)
+		time.Sleep(time.Minute)
+		p.Accept(moved...)
+		p.Await(payments.Delivered, "", moved...)
+		moveBack(l, 40)
+		p.Await(payments.Succeeded, "", moved...)
+		time.Sleep(time.Minute)
+		payOne(p, "later", store.Instant)
+		p.ExpectHolds(shop, 0, 3*dollar)
+	})
+}
+
+// moveBack puts all transactions of Brindle's last blocks into the first of them.
+func moveBack(l *gatewaytest.Ledgers, blocks int) {
+	l.With(func(w *audittest.World) {
+		contents := make([][]evmtest.Tx, blocks)
+		for _, block := range w.Brindle.Blocks[len(w.Brindle.Blocks)-blocks:] {
+			contents[0] = append(contents[0], block.Txs...)
+		}
+		w.Brindle.Rebuild(contents...)
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -126,13 +125,7 @@ func TestARecoveryMeetsABatchThatAReorgHasMovedToAnEarlierBlock(t *testing.T) {
 		time.Sleep(time.Minute)
 		payOne(p, "moved", store.Instant)
 		p.Kill()
-		l.With(func(w *audittest.World) {
-			contents := make([][]evmtest.Tx, 40)
-			for _, block := range w.Brindle.Blocks[len(w.Brindle.Blocks)-len(contents):] {
-				contents[0] = append(contents[0], block.Txs...)
-			}
-			w.Brindle.Rebuild(contents...)
-		})
+		moveBack(l, 40)
 		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
 		p = l.StartPayer(t, folder, 10*dollar)
 		payOne(p, "later", store.Instant)
