@@ -66,6 +66,12 @@ func (w *world) decide(payment payments.Payment) string {
 	return string(payments.Succeeded)
 }
 
+// mayBeRevived reports that too deep a reorg may have erased the blocks by which a payment ended unpaid: those of its refund, or of
+// the deadline or the reference of an order, which anyone may then submit. See journal/bugs/doubt-4.md.
+func (w *world) mayBeRevived(k *key) bool {
+	return w.isUndermined && (k.request.Order != nil || k.end == payments.Refunded)
+}
+
 func (k *key) isInDoubt() bool { return k.last.Reason.Code == "in_doubt" }
 
 // isErased reports that a payment of the treasury has succeeded, and that its recipient has nothing.

@@ -15,30 +15,27 @@ import (
 
 // The ways in which a run can fail.
 const (
-	paidTwice   = "paid twice"   // a key pays once
-	endChanged  = "end changed"  // an end never changes
-	falseEnd    = "false end"    // and is true
-	lostPayment = "lost payment" // though the database had lost nothing
-	moneyAstray = "money astray" // the treasury has spent what no key explains
-	falseAlarm  = "false alarm"  // it asked for a recovery, though the database had lost nothing
-	notPaid     = "not paid"     // though nothing was wrong with the payment
-	stalled     = "stalled"      // after the faults had ended
-	wrongAnswer = "wrong answer"
-	crashed     = "crashed"
+	paidTwice    = "paid twice"    // a key pays once
+	endChanged   = "end changed"   // an end never changes
+	falseFailure = "false failure" // what has failed or been cancelled is never paid
+	falseSuccess = "false success" // what has succeeded is paid in a final block
+	lostPayment  = "lost payment"  // though the database had lost nothing
+	moneyAstray  = "money astray"  // the treasury has spent what no key explains
+	falseAlarm   = "false alarm"   // it asked for a recovery, though the database had lost nothing
+	notPaid      = "not paid"      // though nothing was wrong with the payment
+	stalled      = "stalled"       // after the faults had ended
+	wrongAnswer  = "wrong answer"
+	crashed      = "crashed"
 )
 
-// isExcused reports whether too deep a reorg has lifted a rule. A key must still pay once. Unless the database has lost data too,
-// every payment must also end, and one that the reorg has erased must be listed, and made good.
-func (w *world) isExcused(kind string) bool {
-	return w.isUndermined && kind != paidTwice && kind != crashed && (kind != stalled || w.story.losses > 0)
-}
-
 // patience is how long anything may take once the faults have ended.
-func (w *world) patience() time.Duration {
-	if w.isExcused(stalled) {
-		return 100 * time.Second // Nothing is demanded, so it only gives a second payment the time to be made.
-	}
-	return 8 * time.Minute
+const patience = 8 * time.Minute
+
+// isExcused reports whether too deep a reorg has lifted a rule. It can erase a success, and give a payment any end. If the database
+// has lost data too, nothing may be left of what the gateway has said. A key must still pay once, and every payment must end.
+func (w *world) isExcused(kind string) bool {
+	isAboutWhatWasSaid := kind == endChanged || kind == falseFailure || kind == wrongAnswer
+	return w.isUndermined && (kind == falseSuccess || kind == notPaid || isAboutWhatWasSaid && w.story.losses > 0)
 }
 
 // purpose is one recipient and amount on one ledger. Twins share one, and so do keys with one reference.
@@ -122,10 +119,10 @@ func (w *world) judgePurpose(p *purpose) {
 	switch paid := p.timesPaid(l.head()); {
 	case paid > p.count(func(*key) bool { return true }):
 		w.fail(paidTwice, "the ledger has paid %d times %s", paid, p)
-	case paid > p.count(func(k *key) bool { return !k.isEndedUnpaid() }):
-		w.fail(falseEnd, "the ledger has paid %d times %s", paid, p)
+	case paid > p.count(func(k *key) bool { return !k.isEndedUnpaid() || w.mayBeRevived(k) }):
+		w.fail(falseFailure, "the ledger has paid %d times %s", paid, p)
 	case p.timesPaid(l.final(0)) < p.count((*key).hasSucceeded):
-		w.fail(falseEnd, "final blocks have paid only %d times %s", p.timesPaid(l.final(0)), p)
+		w.fail(falseSuccess, "final blocks have paid only %d times %s", p.timesPaid(l.final(0)), p)
 	}
 }
 
@@ -233,7 +230,7 @@ func (w *world) settle() {
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
 		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused || k.isInDoubt() || w.isErased(k)
 	}
-	if await(w.patience(), func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
+	if await(patience, func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
 		return
 	}
 	if i := slices.IndexFunc(w.keys, isOpen); i >= 0 {
@@ -272,7 +269,7 @@ func (w *world) balanceBooks() {
 			paid += protocol.Amount(times) * p.amount
 		}
 		if times > p.count(func(k *key) bool { return k.hasSucceeded() || k.end == "" && k.id != "" }) {
-			w.fail(falseEnd, "the ledger has paid %d times %s", times, p)
+			w.fail(falseFailure, "the ledger has paid %d times %s", times, p)
 		}
 	}
 	if left := w.treasuryHolds(); left+paid != w.opening {

@@ -53,7 +53,7 @@ func (w *world) loseData() {
 			w.takeBackup()
 		}
 		w.sleep(0, pick(w, 3.0, 25))
-		if !await(w.patience(), func() bool { return !w.isRecovering }) {
+		if !await(patience, func() bool { return !w.isRecovering }) {
 			return
 		}
 		w.restore()
@@ -87,7 +87,7 @@ func (w *world) restore() {
 	case "an empty database":
 		w.server = w.newServer()
 	case "a backup over the crashed file":
-		await(w.patience(), func() bool { return w.server.users == 0 })
+		await(patience, func() bool { return w.server.users == 0 })
 		w.server.overwrite(backup)
 	default:
 		w.server.goBack(backup)
@@ -103,7 +103,7 @@ func (w *world) restore() {
 	w.isRestoring = false
 	w.startReplicas()
 	answers := w.answers
-	await(w.patience(), func() bool { return w.answers > answers || w.isRecovering })
+	await(patience, func() bool { return w.answers > answers || w.isRecovering })
 	w.sleep(1, 2)
 }
 
@@ -122,7 +122,7 @@ func (w *world) attend() {
 
 // runRecovery runs the command until it succeeds. It may be killed on the way.
 func (w *world) runRecovery() {
-	await(w.patience(), func() bool { return !w.isRecovering })
+	await(patience, func() bool { return !w.isRecovering })
 	w.isRecovering = true
 	var cancel []string
 	// The gateway must bring back what it has shown as failed or cancelled, whether or not the operator lists it.
@@ -134,7 +134,7 @@ func (w *world) runRecovery() {
 	}
 	for began := time.Now(); ; w.sleep(1, 3) {
 		p := w.newProcess("recover")
-		time.AfterFunc(w.patience(), p.kill)
+		time.AfterFunc(patience, p.kill)
 		if w.chance(0.25) {
 			w.reached("recovery interrupted")
 			time.AfterFunc(w.seconds(0, 20), p.kill)
@@ -145,7 +145,7 @@ func (w *world) runRecovery() {
 		if p.isDead = true; isDone {
 			break
 		}
-		if time.Since(began) > w.patience() {
+		if time.Since(began) > patience {
 			w.fail(stalled, "the recovery does not finish: %v", err)
 			w.finish()
 		}

@@ -32,8 +32,20 @@ var bugs = []struct {
 		[]edit{{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", "for _, payment := range link.Payments {\nif link.Block+20 < l.at.Cut.Block { break }"}},
 	},
 	{
-		"ops-4: a cancellation leaves no trace outside the database", gatewaysim.OneLoss, "false end|end changed",
+		"ops-4: a cancellation leaves no trace outside the database", gatewaysim.OneLoss, "false failure|end changed",
 		[]edit{{gateway + "work.go", "db.RequireWitness()", ""}},
+	},
+	{
+		"guard-3: an order is cancelled while the ledger will still pay it", gatewaysim.Storm, "false failure",
+		[]edit{{gateway + "store/payments.go", "Status: payments.Cancelled}); p.Request.Order != nil {", "Status: payments.Cancelled}); false {"}},
+	},
+	{
+		"yard-1: a payment that was delivered and then dropped is sent again", gatewaysim.DeepReorg, "paid twice",
+		[]edit{{gateway + "treasury/orphans.go", "if err != nil || len(orphans.List) == 0 {", "if err != nil || true {"}},
+	},
+	{
+		"porter-4b: a recovery does not read what a repair has let stand", gatewaysim.DeepReorgAndLoss, "paid twice",
+		[]edit{{gateway + "recovery/orphans.go", "all = append(all, lost...)", ""}},
 	},
 }
 

@@ -15,7 +15,7 @@ import (
 var (
 	first  = flag.Uint64("first", 1, "the first seed of TestSample")
 	sample = flag.Uint64("seeds", 40, "how many seeds TestSample runs")
-	traced = flag.Uint64("trace", 0, "the seed of which TestTrace gives an account")
+	traced = flag.Uint64("seed", 0, "the seed of which TestTrace gives an account")
 )
 
 // wanted are states that make the simulation worth having. Each is common enough that any sample reaches it.
@@ -63,7 +63,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 func TestTrace(t *testing.T) {
 	if *traced == 0 {
-		t.Skip("it needs -trace")
+		t.Skip("it needs -seed")
 	}
 	if result := play(t.Context(), build(t), *traced, os.Stdout); result.Violation != "" {
 		t.Fatal(result.Violation)

@@ -92,7 +92,7 @@ func (w *world) play() {
 	w.makeTraffic()
 
 	w.lateStarts = 0
-	if !await(w.patience(), func() bool { return w.troubles == 0 }) {
+	if !await(patience, func() bool { return w.troubles == 0 }) {
 		w.fail(stalled, "the recovery has not finished")
 	}
 	w.logf("the faults have ended")

@@ -103,9 +103,11 @@ func (w *world) shun(p *purpose) {
 		return
 	}
 	l.submit(audittest.Admin, end.Token, audittest.Dollar.PackBlacklist(p.to))
-	for w.sleep(5, 30); slices.ContainsFunc(p.keys, func(k *key) bool { return k.end == "" && k.refused == nil || k.last.Status == payments.Owed }); w.sleep(5, 15) {
-		l.submit(audittest.Admin, end.Token, audittest.Dollar.PackUnBlacklist(p.to))
-		l.submit(stranger, end.Bridge, bridge.Endpoint.PackPayDebt(p.to))
+	for w.sleep(5, 30); ; w.sleep(5, 15) {
+		if slices.ContainsFunc(p.keys, func(k *key) bool { return !k.last.Status.Ended() || k.isInDoubt() }) {
+			l.submit(audittest.Admin, end.Token, audittest.Dollar.PackUnBlacklist(p.to))
+			l.submit(stranger, end.Bridge, bridge.Endpoint.PackPayDebt(p.to))
+		}
 	}
 }
 
