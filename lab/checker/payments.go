@@ -22,7 +22,9 @@ type Payments struct {
 	Retried      int `json:"retried"` // sent again for want of an answer
 	Refills      int `json:"refills"`
 	PaymentTimes
-	ByMinute []PaymentTimes `json:"by_minute"` // in which the requests were due
+	// WorstAccountToBlockP99 is the highest ToBlockP99 of any one account.
+	WorstAccountToBlockP99 Seconds        `json:"worst_account_to_block_p99_s"`
+	ByMinute               []PaymentTimes `json:"by_minute"` // in which the requests were due
 }
 
 // PaymentTimes is the clock's reading for some requests.
@@ -33,13 +35,15 @@ type PaymentTimes struct {
 	ToBlockP99   Seconds `json:"to_block_p99_s"` // from the acknowledgement to the first block on the source ledger
 	InstantCount int     `json:"instant_count"`
 	InstantP99   Seconds `json:"instant_p99_s"` // from when a request was due to the first block that credits it
+	// WebhookP99 runs from the block that makes a payment's end final until its account's webhook has that event.
+	WebhookP99 Seconds `json:"webhook_p99_s"`
 }
 
-type paymentDelays struct{ accept, toBlock, instant []Seconds }
+type paymentDelays struct{ accept, toBlock, instant, webhook []Seconds }
 
 func (d paymentDelays) times() PaymentTimes {
 	accept := spreadOf(d.accept)
-	return PaymentTimes{accept.P50, accept.P99, accept.Max, p99Of(d.toBlock), len(d.instant), p99Of(d.instant)}
+	return PaymentTimes{accept.P50, accept.P99, accept.Max, p99Of(d.toBlock), len(d.instant), p99Of(d.instant), p99Of(d.webhook)}
 }
 
 // cashier checks each request to the gateway against the surviving branches.
@@ -50,14 +54,15 @@ type cashier struct {
 	// mayWait says that the run may end with payments still on their way.
 	mayWait bool
 
-	counts   Payments
-	byMinute []paymentDelays
+	counts           Payments
+	byMinute         []paymentDelays
+	toBlockByAccount map[int][]Seconds
 }
 
 func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
 	expect, isOwn := schedule.Scenario.Expectations()
 	mustDrain := *cmp.Or(expect.Drained, new(!isOwn))
-	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent)}
+	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent), toBlockByAccount: map[int][]Seconds{}}
 	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || !mustDrain
 	for _, transfers := range schedule.Transfers {
 		for _, t := range transfers {
@@ -185,7 +190,32 @@ func (c *cashier) time(f fate) {
 	delays.accept = append(delays.accept, Seconds((f.AcceptedAt - f.At).Seconds()))
 	if !f.isRightlyFailed() {
 		delays.toBlock = append(delays.toBlock, since(f.AcceptedAt))
+		c.toBlockByAccount[f.Account] = append(c.toBlockByAccount[f.Account], since(f.AcceptedAt))
 	}
+	if !f.Exchange.IsHooked || f.endedIn == nil || f.status == "owed" { // A debt is no final status.
+		return
+	}
+	switch final := c.sides[f.endedOn].deepened(f.endedIn, laneOf(int64(f.Amount))); {
+	case final == nil:
+	case f.Exchange.HeardEnd == "":
+		delays.webhook = append(delays.webhook, never)
+	default:
+		delays.webhook = append(delays.webhook, Seconds(max(0, c.start.Add(f.Exchange.HeardAt).Sub(final.published).Seconds())))
+	}
+}
+
+// deepened returns the surviving block that gives another a lane's depth, or nil if there is none yet.
+func (s *side) deepened(b *block, lane int) *block {
+	if s.surviving == nil {
+		s.surviving = make([]*block, s.tip.number+1)
+		for at := s.tip; at != nil; at = at.parent {
+			s.surviving[at.number] = at
+		}
+	}
+	if number := b.number + s.confirmations[lane] - 1; number <= s.tip.number {
+		return s.surviving[number]
+	}
+	return nil
 }
 
 // refills lists a ledger's surviving deposits from the treasury to itself.
@@ -205,8 +235,12 @@ func (c *cashier) total() Payments {
 	total.Refills, total.ByMinute = len(c.sides[protocol.Ashgrove].refills()), []PaymentTimes{}
 	for _, d := range c.byMinute {
 		total.ByMinute = append(total.ByMinute, d.times())
-		all = paymentDelays{append(all.accept, d.accept...), append(all.toBlock, d.toBlock...), append(all.instant, d.instant...)}
+		all = paymentDelays{append(all.accept, d.accept...), append(all.toBlock, d.toBlock...), append(all.instant, d.instant...), append(all.webhook, d.webhook...)}
 	}
-	total.PaymentTimes = all.times()
+	var accounts []Seconds
+	for _, delays := range c.toBlockByAccount {
+		accounts = append(accounts, p99Of(delays))
+	}
+	total.PaymentTimes, total.WorstAccountToBlockP99 = all.times(), spreadOf(accounts).Max
 	return total
 }

@@ -213,3 +213,20 @@ func TestCatchesAnInstantPaymentToARefusedRecipient(t *testing.T) {
 	w.pay(instant, stuck, 100)
 	w.expect(BrokenRule)
 }
+
+func TestAWebhookIsTimedFromTheBlockThatMakesAnEndFinal(t *testing.T) {
+	w := newWorld(t)
+	w.scenario.Expect.WebhookP99 = &scenario.Duration{Duration: 2 * time.Second}
+	a := w.ask(instant, bob, 100)
+	w.mine(brindle, w.payment(a.order, common.Hash{1}))
+	w.idle(brindle, 1) // Lane 0 waits for two blocks.
+	a.IsHooked = true
+	w.expect(Unexpected)
+
+	a.HeardEnd, a.HeardAt = "succeeded", w.now.Sub(w.sent.Start)+1500*time.Millisecond
+	if p := w.expect().Payments; p.WebhookP99 != 1.5 || p.WorstAccountToBlockP99 != p.ToBlockP99 {
+		t.Errorf("the payments are %+v", p)
+	}
+	w.scenario.Expect.AcceptMax, w.scenario.Expect.ToBlockP99 = &scenario.Duration{Duration: time.Millisecond}, &scenario.Duration{Duration: time.Millisecond}
+	w.expect(Unexpected, Unexpected)
+}

@@ -85,7 +85,8 @@ type side struct {
 	unmatched map[terms][]*credit
 	balances  map[common.Address]int64 // less the opening
 	lines     map[common.Address]line
-	highest   uint64 // of all its blocks so far
+	highest   uint64   // of all its blocks so far
+	surviving []*block // by number; filled once the replay is over
 	reorgs    int
 	orphans   int
 	pausedAt  time.Time // when it was first paused

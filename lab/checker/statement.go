@@ -25,6 +25,8 @@ func (c *cashier) untruth(f fate) string {
 		return "the gateway no longer knows it"
 	case said.Sender != f.From || said.Recipient != f.To || said.Amount != f.Amount:
 		return fmt.Sprintf("is reported as %s from %s to %s", dollars(int64(said.Amount)), said.Sender, said.Recipient)
+	case f.Exchange.HeardEnd != "" && said.IsSettled() && f.Exchange.HeardEnd != said.Status:
+		return fmt.Sprintf("its webhook was told %s, and it is reported as %s", f.Exchange.HeardEnd, said.Status)
 	case said.IsSettled():
 		return cmp.Or(c.untrueEnd(f, said), untrueEvents(f.Exchange.Events, said))
 	}

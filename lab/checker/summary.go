@@ -84,8 +84,8 @@ func (r *RouteReport) writeTables(out *strings.Builder) {
 	latency("refund", r.Refund)
 	if p := r.Payments; p.Scheduled > 0 {
 		row()
-		row("", "scheduled", "acknowledged", "ended", "retried", "accept p99", "to a block p99", "instant", "instant p99")
-		row("payments", p.Scheduled, p.Acknowledged, p.Ended, p.Retried, p.AcceptP99, p.ToBlockP99, p.InstantCount, p.InstantP99)
+		row("", "scheduled", "acknowledged", "ended", "retried", "accept p99", "accept max", "to a block p99", "instant", "instant p99", "webhook p99")
+		row("payments", p.Scheduled, p.Acknowledged, p.Ended, p.Retried, p.AcceptP99, p.AcceptMax, p.ToBlockP99, p.InstantCount, p.InstantP99, p.WebhookP99)
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 }

@@ -217,7 +217,7 @@ func (a *act) play(ctx context.Context, deadline time.Time, settled func()) erro
 	if !sleepUntil(ctx, at) {
 		return errors.New("the run ended before it was due")
 	}
-	if err := a.resolveLeader(ctx); err != nil {
+	if err := a.resolveRole(ctx); err != nil {
 		return err
 	}
 	end := time.Now().Add(a.For.Duration)
@@ -249,18 +249,36 @@ func (a *act) play(ctx context.Context, deadline time.Time, settled func()) erro
 	return err
 }
 
-// resolveLeader replaces a leader by the validator that leads now, waiting out an election if need be.
-func (a *act) resolveLeader(ctx context.Context) error {
-	if a.target.Kind() != scenario.Leader {
-		return nil
+// resolveRole replaces a leader, a primary or a standby by the process that is that now, waiting out an election if need be.
+func (a *act) resolveRole(ctx context.Context) error {
+	switch a.target.Kind() {
+	case scenario.Leader:
+		i, status, err := a.ledger().Leader(ctx)
+		if err != nil {
+			return err
+		}
+		a.target = scenario.Target(a.plan.Validators(a.target.Chain())[i].Name)
+		a.evidence["leader"], a.evidence["term"] = a.target, status.Term
+	case scenario.DatabaseRole:
+		machine, err := a.plan.DatabaseIn(ctx, a.target)
+		if err != nil {
+			return err
+		}
+		a.target, a.evidence["machine"] = scenario.Target(machine.Name), machine.Name
 	}
-	i, status, err := a.ledger().Leader(ctx)
-	if err != nil {
-		return err
-	}
-	a.target = scenario.Target(a.plan.Validators(a.target.Chain())[i].Name)
-	a.evidence["leader"], a.evidence["term"] = a.target, status.Term
 	return nil
+}
+
+// candidates lists the processes that the target may turn out to be.
+func (a *act) candidates() []network.Member {
+	switch a.target.Kind() {
+	case scenario.Leader:
+		return a.plan.Validators(a.target.Chain())
+	case scenario.DatabaseRole:
+		return a.plan.WithRole(network.Database)
+	}
+	member, _ := a.plan.Member(string(a.target))
+	return []network.Member{member}
 }
 
 // timeRecovery notes how long a process took to be ready again, if it got there before the run ended.

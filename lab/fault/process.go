@@ -40,7 +40,7 @@ func wipe(_ context.Context, a *act) (effect, error) {
 }
 
 func rewind(_ context.Context, a *act) (effect, error) {
-	defer os.RemoveAll(a.snapshotDir("")) // those of the validators that turned out not to lead
+	defer os.RemoveAll(a.snapshotDir("")) // those of the candidates that were not hit
 	return a.replaceData(func() (func() error, error) { return a.process().Rewind(a.snapshotDir(a.target)) })
 }
 
@@ -51,15 +51,8 @@ func snapshot(ctx context.Context, a *act) error {
 		return ctx.Err()
 	}
 	a.evidence["data_as_of_s"] = seconds(time.Since(a.start))
-	candidates := []scenario.Target{a.target}
-	if a.target.Kind() == scenario.Leader {
-		candidates = nil
-		for _, validator := range a.plan.Validators(a.target.Chain()) {
-			candidates = append(candidates, scenario.Target(validator.Name))
-		}
-	}
-	for _, name := range candidates {
-		if err := a.supervisor.Process(string(name)).Snapshot(a.snapshotDir(name)); err != nil {
+	for _, m := range a.candidates() {
+		if err := a.supervisor.Process(m.Name).Snapshot(a.snapshotDir(scenario.Target(m.Name))); err != nil {
 			return err
 		}
 	}

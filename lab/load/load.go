@@ -6,8 +6,8 @@
 // I/O; nodes.go finds a node that takes it.
 //
 // Transfers that go through the gateway are HTTP requests instead. company.go
-// sends those, bookkeeper.go reads back what the gateway reports of them, and
-// listener.go follows its events.
+// sends those, bookkeeper.go reads back what the gateway reports of them,
+// listener.go follows its events, and receiver.go takes them as a webhook.
 package load
 
 import (
@@ -41,7 +41,8 @@ const (
 type Generator struct {
 	schedule *scenario.Schedule
 	streams  [2]*stream
-	company  *company // nil without a gateway
+	company  *company  // nil without a gateway
+	receiver *receiver // nil without a webhook
 
 	mu    sync.Mutex
 	start time.Time
@@ -59,6 +60,12 @@ func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
 	g, plan := &Generator{schedule: schedule}, plan.On(schedule.Scenario.Route())
 	if urls := plan.GatewayURLs(); len(urls) > 0 {
 		g.company = newCompany(schedule, urls, plan.APIKey)
+	}
+	if address := plan.WebhookAddress(); address != "" && g.company != nil {
+		var err error
+		if g.receiver, err = newReceiver(g.company, address); err != nil {
+			return nil, err
+		}
 	}
 	for _, chain := range protocol.Sides {
 		nodes, err := dial(network.URLs(plan.Validators(chain)))
@@ -87,6 +94,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	if g.company != nil {
 		defer g.company.replicas.http.CloseIdleConnections()
 		wg.Go(func() { g.company.run(ctx, start) })
+	}
+	if g.receiver != nil {
+		wg.Go(func() { g.receiver.serve(ctx, start) })
 	}
 	for _, s := range g.streams {
 		wg.Go(func() {
@@ -123,6 +133,9 @@ func (g *Generator) Reconcile(ctx, patience context.Context, start time.Time, is
 		listening.Go(func() error { return books.listen(ctx, reconciled) })
 	}
 	err := books.reconcile(ctx, patience, isQuiet)
+	if err == nil && g.receiver != nil {
+		g.receiver.await(patience)
+	}
 	close(reconciled)
 	return errors.Join(err, listening.Wait())
 }

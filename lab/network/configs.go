@@ -32,16 +32,23 @@ type wiring struct {
 	edges   []edge
 	ports   portDealer
 
-	gatewayURLs [][]string // by route
-	kmsPort     int        // zero without a KMS
+	exchanges   map[string]string // the address to listen on, by target
+	receivers   []Member          // the load's webhooks, by route
+	gatewayURLs [][]string        // by route
+	kmsPort     int               // zero without a KMS
 }
 
 // wire builds each config with the plan as that member's route sees it.
 func (p *Plan) wire() *wiring {
 	members, ports := p.layOut()
-	w := &wiring{configs: map[string]any{}, ports: ports}
+	w := &wiring{configs: map[string]any{}, ports: ports, exchanges: map[string]string{}}
 	if p.Scenario.HasKMS() {
 		w.kmsPort = w.ports.take(1)
+	}
+	for range p.Scenario.Routes() {
+		if p.Scenario.HasWebhook() { // Like a gateway, it has links only if a fault needs them.
+			w.receivers = append(w.receivers, Member{Name: customers.Name, Role: Gateway, Host: loopback, firstPort: w.ports.take(1)})
+		}
 	}
 	for _, m := range members {
 		w.Plan = p.On(m.Route)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/intake"
-	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
@@ -36,6 +36,14 @@ func companyMembers(s *scenario.Scenario) []Member {
 // GatewayURLs are where clients reach the replicas. A cut silences those connections too.
 func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs[p.Scenario.Route()] }
 
+// WebhookAddress is where the route's gateways post their events, or empty if they do not.
+func (p *Plan) WebhookAddress() string {
+	if !p.Scenario.HasWebhook() {
+		return ""
+	}
+	return p.wire().receivers[p.Scenario.Route()].Address(PublicPort)
+}
+
 // isSparedLinks tells whether a server is reached directly even in a linked network. The gateways and their database
 // answer thousands of round trips a second, so they get links only if the scenario will use them.
 func (w *wiring) isSparedLinks(server Member) bool {
@@ -48,8 +56,12 @@ func (w *wiring) gatewayConfig(m Member) any {
 	config := gateway.DefaultConfig()
 	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(w.Own(TreasuryKey))
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	for _, database := range w.WithRole(Database) {
-		config.DataDir, config.Database = "", postgres.URL(postgres.Database(m.Route), w.ControlToken, w.dial(m, database, PublicPort))
+	if w.Scenario.Gateway.Database != scenario.SQLite {
+		config.DataDir, config.Database = "", w.databaseURL(m)
+	}
+	if w.Scenario.HasWebhook() {
+		receiver := "http://" + w.dial(m, w.receivers[m.Route], PublicPort)
+		config.Webhooks = []webhook.Config{{Name: "lab", URL: receiver, SecretFile: shared(keysDir, webhookSecretFile)}}
 	}
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
@@ -64,10 +76,6 @@ func (w *wiring) gatewayConfig(m Member) any {
 		ledger.MaxHeadAge.Duration = w.clientHeadAge(protocol.Side(chain))
 	}
 	return &config
-}
-
-func (w *wiring) databaseConfig(m Member) any {
-	return &postgres.Config{DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken, Databases: len(w.Routes())}
 }
 
 // CurlExample is a shell command that pays the first wallet from the float.

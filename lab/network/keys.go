@@ -3,6 +3,7 @@ package network
 import (
 	"crypto/ecdsa"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -37,7 +38,7 @@ const (
 	monitorKey       = "monitor"
 )
 
-const passwordFile = "password"
+const passwordFile, webhookSecretFile = "password", "webhook-secret"
 
 // WalletKey names the key of the nth wallet, counted from 1.
 func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
@@ -118,6 +119,8 @@ func (p *Plan) generateKeys() error {
 	}
 	if p.Scenario.HasGateway() {
 		p.APIKey = "trestle_" + rand.Text()
+		secret := base64.StdEncoding.EncodeToString([]byte(rand.Text()))
+		encrypting.Go(func() error { return fsutil.Replace(p.path(keysDir, webhookSecretFile), []byte(secret+"\n"), private) })
 	}
 	return encrypting.Wait()
 }

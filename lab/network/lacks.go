@@ -3,7 +3,6 @@ package network
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"trestle.example/trestle/lab/scenario"
 )
@@ -22,17 +21,7 @@ func checkFeatures(s *scenario.Scenario) error {
 		need(phase.FastShare > 0, fmt.Sprintf("traffic[%d].fast_share", i), "fast fills")
 		need(phase.Onward > 0, fmt.Sprintf("traffic[%d].onward", i), "onward transfers")
 	}
-	expects := func(isSet func(scenario.Expect) bool) bool {
-		return slices.ContainsFunc(s.Routes(), func(route *scenario.Scenario) bool {
-			expect, _ := route.Expectations()
-			return isSet(expect)
-		})
-	}
-	need(expects(func(e scenario.Expect) bool { return e.FastP99 != nil }), "expect.fast_p99", "fast fills")
-	need(expects(func(e scenario.Expect) bool { return e.FillerLoss != nil }), "expect.filler_loss", "fast fills")
-
-	// The lab's own gaps.
-	need(s.Gateway.Database == scenario.Patroni, "gateway.database", "Patroni in the lab")
-	need(expects(func(e scenario.Expect) bool { return e.WebhookP99 != nil }), "expect.webhook_p99", "a receiver in the lab")
+	need(s.Expects(func(e scenario.Expect) bool { return e.FastP99 != nil }), "expect.fast_p99", "fast fills")
+	need(s.Expects(func(e scenario.Expect) bool { return e.FillerLoss != nil }), "expect.filler_loss", "fast fills")
 	return errors.Join(lacks...)
 }

@@ -30,7 +30,7 @@ const (
 // Port is one of the addresses that a member listens on, as an offset from its first port.
 type Port int
 
-// A validator has all four ports, and any other member the first two.
+// A validator has all four ports, a machine under Patroni has five, and any other member the first two.
 const (
 	PublicPort  Port = iota // a node's JSON-RPC, or a service's HTTP
 	ControlPort             // a node's status and faults, or a service's health and metrics
@@ -101,6 +101,9 @@ func (m Member) ControlURL() string { return "http://" + m.Address(ControlPort) 
 func (m Member) portCount() Port {
 	if m.Role == Validator {
 		return RaftPort + 1
+	}
+	if m.Role == Database && scenario.Target(m.Target).Kind() == scenario.DatabaseMachine {
+		return patroniPort + 1
 	}
 	return ControlPort + 1
 }

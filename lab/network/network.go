@@ -23,7 +23,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/lab/genesis"
-	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
 )
@@ -146,7 +145,7 @@ func (n *Network) claim(options StartOptions) error {
 	}
 	n.local = n.where(func(m Member) bool { return options.Host == "" || m.Host == options.Host })
 	if slices.ContainsFunc(n.local, func(m Member) bool { return m.Role == Database }) {
-		if _, err := postgres.Find(); err != nil {
+		if err := n.findDatabase(); err != nil {
 			return err
 		}
 	}
@@ -227,7 +226,13 @@ func (n *Network) launch(programs Programs, progress func(string)) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, e := range n.wire().edges {
+	wired := n.wire()
+	for target, listen := range wired.exchanges {
+		if err := n.Exchange(listen, target); err != nil {
+			return err
+		}
+	}
+	for _, e := range wired.edges {
 		if err := n.Connect(e.client, e.server, e.listen, e.target); err != nil {
 			return err
 		}

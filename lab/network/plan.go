@@ -111,6 +111,8 @@ func (o Options) validate() error {
 		return errors.New("a network over several hosts needs a base port, and has no links")
 	case len(o.Hosts) > 0 && len(o.Hosts) <= sites(companyMembers(o.Scenario)):
 		return fmt.Errorf("each gateway, and their database, gets a host of its own, so this scenario needs at least %d hosts", sites(companyMembers(o.Scenario))+1)
+	case len(o.Hosts) > 0 && o.Scenario.HasWebhook():
+		return errors.New("expect.webhook_p99 and gateway.accounts need a network on one machine, where the load receives the webhook")
 	case slices.Contains(o.Hosts, ""):
 		return errors.New("a host's name is empty")
 	}

@@ -1,4 +1,4 @@
-// Package postgres runs the system's PostgreSQL as a member of a lab network. Every setting that concerns durability
+// Package postgres runs the system's PostgreSQL as a member of a lab network, alone or under Patroni. Every setting that concerns durability
 // keeps its default, so a commit is on disk before it is confirmed.
 package postgres
 
@@ -27,11 +27,16 @@ const (
 	owner = "trestle"
 	// nobody is the account that takes root's place, as which PostgreSQL will not run.
 	nobody = 65534
+	// connectionsPerClient is twice what a gateway holds, since those that it has given up on may linger.
+	connectionsPerClient = 40
 )
 
-var settings = []string{
-	"--shared_buffers=1GB", "--max_wal_size=4GB", "--wal_compression=lz4", "--autovacuum_naptime=10s",
-	"--dynamic_shared_memory_type=mmap", // A kill would leak the default kind, in /dev/shm.
+func (config Config) settings() []string {
+	return []string{
+		"--shared_buffers=1GB", "--max_wal_size=4GB", "--wal_compression=lz4", "--autovacuum_naptime=10s",
+		"--dynamic_shared_memory_type=mmap", // A kill would leak the default kind, in /dev/shm.
+		fmt.Sprint("--max_connections=", 100+connectionsPerClient*config.Clients),
+	}
 }
 
 // Config is the server's file.
@@ -42,6 +47,9 @@ type Config struct {
 	Password string `toml:"password"`
 	// Databases is how many to have, under the names that Database gives.
 	Databases int `toml:"databases"`
+	// Clients is how many gateway processes use the server.
+	Clients int      `toml:"clients"`
+	Patroni *Patroni `toml:"patroni,omitempty"`
 }
 
 // Database names one of a server's databases, counted from 0.
@@ -82,22 +90,29 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer c.folder.Close()
-	if err := c.create(ctx, config.Password); err != nil {
-		return fmt.Errorf("create the database: %w", err)
+	check := config.prepare
+	if config.Patroni != nil {
+		check = config.checkMachine
 	}
 	listener, err := net.Listen("tcp", config.Ops)
 	if err != nil {
 		return err
 	}
-	ops := &http.Server{Handler: readiness(config.prepare), ReadHeaderTimeout: time.Minute}
+	ops := &http.Server{Handler: readiness(check), ReadHeaderTimeout: time.Minute}
 	go func() { _ = ops.Serve(listener) }()
 	defer ops.Close()
 
 	// A crash leaves this lock empty, or naming an ID that is in use again. Holding the port shows that no server is running.
-	if err := os.RemoveAll(filepath.Join(config.DataDir, clusterDir, "postmaster.pid")); err != nil {
+	if err := os.RemoveAll(filepath.Join(config.DataDir, clusterDir, lockFile)); err != nil {
 		return err
 	}
-	server := c.command(ctx, "postgres", append([]string{"-D", c.path(clusterDir), "-h", host, "-p", port, "-k", ""}, settings...)...)
+	if config.Patroni != nil {
+		return c.runPatroni(ctx, config)
+	}
+	if err := c.create(ctx, config.Password); err != nil {
+		return fmt.Errorf("create the database: %w", err)
+	}
+	server := c.command(ctx, "postgres", append([]string{"-D", c.path(clusterDir), "-h", host, "-p", port, "-k", ""}, config.settings()...)...)
 	server.Cancel = func() error { return server.Process.Signal(syscall.SIGINT) } // SIGTERM would wait for the clients.
 	if err := server.Run(); !errors.Is(err, context.Canceled) {
 		return err
@@ -135,6 +150,7 @@ const (
 	clusterDir   = "cluster"
 	draftDir     = "draft" // the cluster, until initdb has finished
 	passwordFile = "password"
+	lockFile     = "postmaster.pid" // within the cluster
 )
 
 // cluster is a data folder, and the programs that work on it.
@@ -176,12 +192,17 @@ func (c cluster) path(name string) string {
 	return filepath.Join(c.folder.Name(), name)
 }
 
-func (c cluster) command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, filepath.Join(c.programs, program), args...)
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+// command runs one of PostgreSQL's programs.
+func (c cluster) command(ctx context.Context, name string, args ...string) *exec.Cmd {
+	return c.program(ctx, filepath.Join(c.programs, name), args...)
+}
+
+func (c cluster) program(ctx context.Context, path string, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, path, args...)
+	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{}
 	if c.isRoot {
 		command.Dir, command.ExtraFiles = "/", []*os.File{c.folder}
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+		command.SysProcAttr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
 	}
 	return command
 }
@@ -196,7 +217,7 @@ func (c cluster) create(ctx context.Context, password string) error {
 	if err != nil {
 		return err
 	}
-	initdb := c.command(ctx, "initdb", "--no-locale", "--encoding=UTF8", "--auth=scram-sha-256", "--username="+owner,
+	initdb := c.command(ctx, "initdb", "--no-locale", "--data-checksums", "--encoding=UTF8", "--auth=scram-sha-256", "--username="+owner,
 		"--pwfile="+c.path(passwordFile), c.path(draftDir))
 	if err := initdb.Run(); err != nil {
 		return err

@@ -29,6 +29,11 @@ type Exchange struct {
 	OtherPayment string
 	Statement    Statement
 	Events       *Events // nil unless they were followed
+
+	// IsHooked says that the payment's account has a webhook. HeardEnd is the first final status that it got, at HeardAt.
+	IsHooked bool
+	HeardEnd string
+	HeardAt  time.Duration
 }
 
 // Recognise compares a later answer with the acknowledgement. An ID follows from its key, so only the time of creation

@@ -109,7 +109,7 @@ func (o Options) plan() (*network.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(whatGenesisDependsOn(*plan.Scenario), whatGenesisDependsOn(*o.Scenario)) {
+	if o.Scenario.HasWebhook() && !plan.Scenario.HasWebhook() || !bytes.Equal(whatGenesisDependsOn(*plan.Scenario), whatGenesisDependsOn(*o.Scenario)) {
 		return nil, fmt.Errorf("the network in %s was made for other users, traffic or ledgers: make it with --scenario and this file", o.Attach)
 	}
 	return plan, nil

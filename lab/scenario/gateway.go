@@ -71,6 +71,12 @@ func (s *Scenario) HasGateway() bool {
 		slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.HitsCompany() })
 }
 
+// HasWebhook tells whether the gateway posts its events to the load. That takes CPU, so it does only if the file names
+// accounts, or limits the webhook's delay.
+func (s *Scenario) HasWebhook() bool {
+	return s.Gateway.Accounts > 0 || s.Expects(func(e Expect) bool { return e.WebhookP99 != nil })
+}
+
 // HitsCompany tells whether one of the fault's targets is a gateway, or a part of their database.
 func (f Fault) HitsCompany() bool {
 	return slices.ContainsFunc(f.Target, func(t Target) bool {
@@ -85,6 +91,7 @@ type Request struct {
 	Repeated    bool // a copy goes to another replica, RepeatAfter later
 	RepeatAfter time.Duration
 	Number      uint64 // of a burn, in its owner's window; from 1
+	Account     int    // that sends the request; from 0
 }
 
 // intoRequest makes a draft a request to the gateway. Half of the copies race their originals.

@@ -89,6 +89,14 @@ func (s *Scenario) Expectations() (expect Expect, isOwn bool) {
 	return s.Expect, false
 }
 
+// Expects tells whether something is expected of any route.
+func (s *Scenario) Expects(isSet func(Expect) bool) bool {
+	return slices.ContainsFunc(s.Routes(), func(route *Scenario) bool {
+		expect, _ := route.Expectations()
+		return isSet(expect)
+	})
+}
+
 // population is the route's senders and recipients.
 func (s *Scenario) population() Users {
 	users := s.Users

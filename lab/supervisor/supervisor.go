@@ -9,6 +9,7 @@ package supervisor
 import (
 	"fmt"
 	"io"
+	"net"
 	"os/exec"
 	"sync"
 	"syscall"
@@ -34,6 +35,7 @@ type Supervisor struct {
 	mu        sync.Mutex
 	processes []*Process
 	edges     []*Edge
+	exchanges []net.Listener
 	cuts      map[string]int
 	delays    map[string]time.Duration
 }
@@ -93,6 +95,9 @@ func (s *Supervisor) Close() {
 	}
 	stopping.Wait()
 
+	for _, exchange := range s.exchanges {
+		_ = exchange.Close()
+	}
 	for _, edge := range s.Edges("") {
 		edge.Close()
 	}

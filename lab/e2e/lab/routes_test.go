@@ -2,12 +2,15 @@ package lab
 
 import (
 	"encoding/json"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/tooltest"
 	"trestle.example/trestle/lab/checker"
+	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/run"
 	"trestle.example/trestle/lab/scenario"
 )
@@ -47,4 +50,24 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 func TestARunThatNeedsAMissingFeatureIsRefusedByItsKey(t *testing.T) {
 	t.Parallel()
 	refused(t, []string{"run", "testdata/fills.toml", "--out", t.TempDir()}, "traffic[0].fast_share needs fast fills")
+}
+
+func TestPatroniReplacesAPrimaryAndEveryPaymentOfTwoRoutesEndsOnce(t *testing.T) {
+	t.Parallel()
+	tooltest.Require(t, "Patroni", postgres.FindPatroni())
+	out := t.TempDir()
+	r := playIn(t, out, "testdata/patroni.toml", "--light")
+	r.mustHaveCarriedTransfers(t)
+	var routed struct {
+		Routes map[string]checker.RouteReport
+	}
+	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &routed))
+	for _, name := range []string{"brindle", "cedar"} {
+		if p := routed.Routes[name].Payments; p.Scheduled == 0 || p.Settled != p.Scheduled || p.Retried == 0 || math.IsInf(float64(p.WebhookP99), 0) {
+			t.Errorf("the payments to %s are %+v", name, p)
+		}
+	}
+	if machine, _ := r.Faults[0].Evidence[0]["machine"].(string); r.Processes[machine].DiskMiB == 0 || r.Processes["gateway-3@cedar"].CPUSeconds == 0 {
+		t.Errorf("the evidence is %v", r.Faults[0].Evidence)
+	}
 }
