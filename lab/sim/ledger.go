@@ -264,6 +264,7 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 		},
 		serial: len(l.blocks), state: parent.state, answers: map[string][]byte{}, timeless: parent.timeless,
 	}
+	b.IsAmsterdam = l.evm.Rules.IsAmsterdam(common.Big1, b.Time)
 	for waiting := slices.Clone(offered); ; {
 		i := slices.IndexFunc(waiting, func(tx *transaction) bool {
 			return !tx.signed || (tx.nonce == b.state.GetNonce(tx.from) && tx.isAffordable(b.state) && (b.MaxGas == 0 || b.Gas+tx.gas <= b.MaxGas))

@@ -55,6 +55,22 @@ func TestPeakIsMintedToNewHoldersThroughAmsterdamWithTheDefaultSettings(t *testi
 	}
 }
 
+// Deposits are priced while they wait for finality, so the first batches after the fork have Osaka's prices.
+func TestTwicePeakIsMintedWithoutABacklogThroughAmsterdam(t *testing.T) {
+	t.Parallel()
+	onStage(t, protocol.Brindle, func(side protocol.Side, terms *terms) {
+		uncapped(side, terms)
+		terms.depths = [3]uint64{3, 4, 5}
+	}, func(s *stage) {
+		s.serve(2)
+		s.run(54, 2*peak)
+		s.evm.Rules.AmsterdamTime, s.repriced = new(s.clock()+1), true
+		s.run(66, 2*peak)
+		s.demandP5(0, 0)
+		s.demandNoWaste()
+	})
+}
+
 func withCheckpointsOf(t *testing.T, to protocol.Side, size uint64, play func(*stage)) {
 	t.Parallel()
 	onStage(t, to, func(side protocol.Side, terms *terms) {

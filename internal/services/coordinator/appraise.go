@@ -41,12 +41,19 @@ type price struct {
 func (r *Relayer) stepAppraisals(ctx context.Context, now time.Time) {
 	wasSampling := r.isSampling
 	r.isSampling = !r.failover.active && r.options.Route.Direction == protocol.Deposits
+	if wasSampling && !r.isSampling {
+		r.appraiseAnew()
+	}
 	for lane := range r.appraisalJobs {
-		if wasSampling && !r.isSampling {
-			r.source.windows[lane].forgetPrices()
-			r.appraisalJobs[lane] = job{}
-		}
 		r.appraisalJobs[lane].step(now, r.options.Background, func() read { return r.appraise(ctx, lane) })
+	}
+}
+
+// appraiseAnew forgets every price, and the appraisals that are under way.
+func (r *Relayer) appraiseAnew() {
+	for lane := range r.appraisalJobs {
+		r.source.windows[lane].forgetPrices()
+		r.appraisalJobs[lane] = job{}
 	}
 }
 

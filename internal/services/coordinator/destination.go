@@ -137,6 +137,10 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 		// Another branch can have the same nonce and cursors, and a token that is paused.
 		r.simulateNext, r.failedAt = true, head.Hash
 	}
+	if head.IsAmsterdam != r.head.IsAmsterdam && r.head.Number > 0 {
+		r.gas.forkedAt = head.Number
+		r.appraiseAnew()
+	}
 	before := r.status
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
 	r.quietSince, r.startedAt = now, cmp.Or(r.startedAt, now)

@@ -45,6 +45,8 @@ type gasModel struct {
 	// ranOutAt is when a batch of mints last ran out of gas. Where a token forgets a holder who has nothing, recipients
 	// can empty their accounts just before each batch, and refill them before each simulation.
 	ranOutAt time.Time
+	// forkedAt is the first block that was seen to have new prices of gas. A batch that was planned before it is bound to run out.
+	forkedAt uint64
 }
 
 // peak is the highest recent value of a cost. It halves for each gasMemory in which nothing comes close to it.

@@ -62,7 +62,7 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 	if tx.isEarly && receipt.Block == r.deliveredAt {
 		r.unsteadyUntil = receipt.Block + unsteadyFor
 	}
-	if !receipt.Succeeded && receipt.GasUsed > tx.gas-tx.gas/8 && r.options.Route.Direction == protocol.Deposits {
+	if !receipt.Succeeded && receipt.GasUsed > tx.gas-tx.gas/8 && r.options.Route.Direction == protocol.Deposits && tx.plannedOn >= r.gas.forkedAt {
 		r.gas.ranOutAt = r.receiptsJob.ended
 	}
 	switch {
