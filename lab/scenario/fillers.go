@@ -1,6 +1,9 @@
 package scenario
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	maxFillers    = 16
@@ -17,6 +20,9 @@ type Fillers struct {
 	Confirmations *uint64 `toml:"confirmations,omitempty"` // nil: one
 	MaxAtRisk     uint64  `toml:"max_at_risk,omitempty"`   // zero: the inventory
 }
+
+// FillerUser is the account of the nth filler, counted from 1. These come just below the treasuries.
+func FillerUser(n int) User { return User(math.MaxUint32 - MaxDestinations - uint32(n)) }
 
 // Fee is what a fast deposit of an amount offers. Both are in base units.
 func (f Fillers) Fee(amount uint64) uint64 {

@@ -26,7 +26,7 @@ const PatroniMachines = 3
 const maxReplicas, maxAccounts = 16, 10_000
 
 const (
-	// largestInstant is the most that a payment asks to be paid at once.
+	// largestInstant is the most that a payment asks to be paid at once, from the float or by a filler.
 	largestInstant = 1_000 * Unit
 	// latestRepeat is how long after a request its copy may be sent.
 	latestRepeat = time.Minute
@@ -95,7 +95,7 @@ type Request struct {
 }
 
 // intoRequest makes a draft a request to the gateway. Half of the copies race their originals.
-func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *rand.Rand, numbers map[User]uint64) {
+func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *rand.Rand) {
 	instant, repeated, delay := random.Float64(), random.Float64(), 2*random.Float64()-1
 	d.ViaGateway = true
 	if d.Repeated = repeated < p.RetryShare; d.Repeated {
@@ -103,10 +103,24 @@ func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *r
 	}
 	if chain == protocol.Ashgrove {
 		d.Sender, d.Instant = s.TreasuryUser(), d.Amount <= largestInstant && instant < p.InstantShare
-		return
 	}
-	numbers[d.Sender]++
-	d.Number = numbers[d.Sender]
+}
+
+// numberRequests gives each request its account, and each customer's burn the next number of its window.
+func (s *Scenario) numberRequests(chain protocol.Side, drafts []draft) {
+	random, numbers := s.stream(chain, forAccounts), map[User]uint64{}
+	upTo := []float64{1} // the sums of the first accounts' weights, of which the nth is 1/n
+	for n := 2; n <= s.Gateway.Accounts; n++ {
+		upTo = append(upTo, upTo[n-2]+1/float64(n))
+	}
+	for i := range drafts {
+		if d := &drafts[i]; d.ViaGateway {
+			if d.Account, _ = slices.BinarySearch(upTo, random.Float64()*upTo[len(upTo)-1]); chain == protocol.Brindle {
+				numbers[d.Sender]++
+				d.Number = numbers[d.Sender]
+			}
+		}
+	}
 }
 
 func (g GatewaySettings) validate() *keyError {

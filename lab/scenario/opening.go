@@ -40,6 +40,12 @@ func (s *Schedule) Opening(chain protocol.Side) Opening {
 	for _, user := range funded {
 		opening.give(user, fundAllBalance)
 	}
+	if fillers := s.Scenario.Fillers; chain == protocol.Brindle {
+		for n := 1; n <= fillers.Count; n++ {
+			opening.give(FillerUser(n).Address(), fillers.Inventory*Unit)
+			opening.Senders = append(opening.Senders, FillerUser(n).Address())
+		}
+	}
 	if idle := s.Scenario.Users.IdleSupply; chain == protocol.Brindle && idle > 0 {
 		opening.give(IdleHolder, idle*Unit)
 	}

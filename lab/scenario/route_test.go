@@ -192,3 +192,61 @@ func TestARouteHasOnlyItsFirstUsers(t *testing.T) {
 		t.Errorf("cedar funds %d accounts", len(funded))
 	}
 }
+
+func TestOnwardBurnsFastDepositsAndAccountsLeaveTheRestOfASeedAlone(t *testing.T) {
+	const plain = `duration = "20s"
+[[destination]]
+name = "cedar"
+users = 10
+[[traffic]]
+route = "cedar"
+stuck_share = 0.5
+[[traffic]]
+via = "gateway"
+deposits = 200
+burns = 200
+`
+	before := mustParse(t, plain).Schedule().Transfers
+	schedule := mustParse(t, plain+"fast_share = 0.5\nonward = 20\nonward_to = 'cedar'\n[gateway]\naccounts = 3\n[fillers]\ncount = 1\ninventory = 9").Schedule()
+	cedarUsers := map[common.Address]bool{}
+	for user := range User(10) {
+		cedarUsers[user.Address()] = true
+	}
+	var fast, onward, stuck int
+	var byAccount [3]int
+	for chain, transfers := range schedule.Transfers {
+		var rest []Transfer
+		numbers := map[User]uint64{}
+		for i, sent := range transfers {
+			byAccount[sent.Account]++
+			if numbers[sent.Sender] += uint64(chain); sent.Number != numbers[sent.Sender] || i > 0 && sent.At < transfers[i-1].At {
+				t.Fatalf("%+v is out of order", sent)
+			}
+			switch isStuck := slices.Contains(Refused(protocol.Brindle), sent.To); {
+			case sent.IsOnward && (sent.OnwardTo != 1 || isStuck != sent.ToRefused || !isStuck && !cedarUsers[sent.To]), sent.IsFast && sent.Amount > 1_000*Unit:
+				t.Fatalf("%+v is not what was asked for", sent)
+			case sent.IsOnward && isStuck:
+				stuck++
+			case sent.IsOnward:
+				onward++
+			case sent.IsFast:
+				fast++
+				fallthrough
+			default:
+				rest = append(rest, sent)
+			}
+		}
+		if !slices.EqualFunc(rest, before[chain], func(a, b Transfer) bool {
+			return a.At == b.At && a.From == b.From && a.To == b.To && a.Amount == b.Amount
+		}) {
+			t.Errorf("the other transfers on %s have changed", protocol.Side(chain))
+		}
+	}
+	isNear := func(got, want int) bool { return got > want*4/5 && got < want*6/5 }
+	if !isNear(fast, 1_900) || !isNear(onward, 200) || !isNear(stuck, 200) || !isNear(byAccount[0], 2*byAccount[1]) || !isNear(byAccount[0], 3*byAccount[2]) {
+		t.Errorf("%d are fast, %d go onward and %d are stuck there; the accounts send %v", fast, onward, stuck, byAccount)
+	}
+	if inventory := schedule.Routes()[1].Opening(protocol.Brindle).Balances[FillerUser(1).Address()]; inventory != 9*Unit {
+		t.Errorf("the filler has %d on Cedar", inventory)
+	}
+}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -22,7 +23,11 @@ type Transfer struct {
 	Batched   bool // it is sent by depositMany or burnMany
 	Nth       int  // its index in its transaction
 	From, To  common.Address
-	ToRefused bool // the other ledger will not credit To
+	ToRefused bool // the last ledger will not credit To
+	IsFast    bool // a deposit that offers a filler a fee
+	// IsOnward marks a burn whose money goes on to To on the route OnwardTo.
+	IsOnward bool
+	OnwardTo uint8
 	Request
 }
 
@@ -82,11 +87,15 @@ func (s *Schedule) Routes() []*Schedule {
 }
 
 func address(drafts []draft, chain protocol.Side, of func(User) common.Address) []Transfer {
-	transfers, refused := make([]Transfer, len(drafts)), Refused(chain.Other())
+	transfers, refused := make([]Transfer, len(drafts)), [2][]common.Address{Refused(protocol.Ashgrove), Refused(protocol.Brindle)}
 	for i, d := range drafts {
 		d.From, d.To = of(d.Sender), of(d.recipient)
+		last := chain.Other()
+		if d.IsOnward {
+			last = protocol.Brindle
+		}
 		if d.ToRefused {
-			d.To = refused[d.recipient%refusedCount]
+			d.To = refused[last][d.recipient%refusedCount]
 		} else if d.toNewcomer {
 			d.To = newcomer(i)
 		}
@@ -125,11 +134,10 @@ type draft struct {
 // draw makes one ledger's transfers, in order of arrival. Each ledger has its
 // own random stream, so that changing the burns leaves the deposits as they were.
 func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
-	random := s.stream(chain, 0)
-	// Apps, partners, newcomers and requests are drawn from other streams, so that they leave a seed's amounts and arrivals as they were.
-	companies := s.stream(chain, 1)
-	newcomers := s.stream(chain, 2)
-	requests, numbers := s.stream(chain, 3), map[User]uint64{}
+	random := s.stream(chain, forArrivals)
+	companies := s.stream(chain, forCompanies)
+	newcomers := s.stream(chain, forNewcomers)
+	requests, speeds := s.stream(chain, forRequests), s.stream(chain, forSpeeds)
 	users := s.population()
 	for i, phase := range s.Traffic {
 		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
@@ -139,11 +147,10 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 		if rate == 0 || phase.routeName() != s.RouteName() {
 			continue
 		}
-		end := s.phaseEnd(i).Seconds()
-		for at := phase.At.Seconds() + random.ExpFloat64()/rate; at < end; at += random.ExpFloat64() / rate {
+		for at := range s.arrivals(i, rate, random) {
 			d := draft{Transfer{
 				Sender:    users.draw(random),
-				At:        time.Duration(at * float64(time.Second)),
+				At:        at,
 				Amount:    drawAmount(random, phase.Amounts) * Unit,
 				Batched:   batched,
 				ToRefused: random.Float64() < refusedShare,
@@ -152,8 +159,9 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 				d.Sender = User(s.Users.Count + companies.IntN(s.Users.Apps))
 			}
 			if phase.Via == ViaGateway {
-				s.intoRequest(&d, phase, chain, requests, numbers)
+				s.intoRequest(&d, phase, chain, requests)
 			}
+			d.IsFast = chain == protocol.Ashgrove && speeds.Float64() < phase.FastShare && d.Amount <= largestInstant && !d.Instant
 			if chain == protocol.Brindle && s.Users.Partners > 0 {
 				partner := companies.IntN(s.Users.Partners)
 				d.recipient, d.ToRefused = User(s.Users.Count+s.Users.Apps+partner), d.ToRefused || partner < s.Users.BlockedPartners
@@ -161,8 +169,33 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 			drafts = append(drafts, d)
 		}
 	}
+	if chain == protocol.Brindle {
+		drafts = s.withOnward(drafts)
+	}
+	s.numberRequests(chain, drafts)
 	return drafts
 }
+
+// arrivals yields the moments of a Poisson process that lasts for a phase.
+func (s *Scenario) arrivals(phase int, rate float64, random *rand.Rand) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		at, end := s.Traffic[phase].At.Seconds()+random.ExpFloat64()/rate, s.phaseEnd(phase).Seconds()
+		for at < end && yield(time.Duration(at*float64(time.Second))) {
+			at += random.ExpFloat64() / rate
+		}
+	}
+}
+
+// Each of these is drawn from a stream of its own, so that it leaves a seed's other choices as they were.
+const (
+	forArrivals = iota
+	forCompanies
+	forNewcomers
+	forRequests
+	forSpeeds
+	forAccounts
+	forOnward
+)
 
 // stream returns one of the random streams of one of the route's ledgers. No other ledger, and no other route, draws from it.
 func (s *Scenario) stream(chain protocol.Side, purpose uint64) *rand.Rand {
