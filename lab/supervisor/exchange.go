@@ -61,7 +61,7 @@ func socketOf(conn net.Conn) (name string, found bool) {
 	if err != nil {
 		return "", false
 	}
-	sockets, _ := proc.NetTCP()
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // Its successor is faster, and a few calls a minute need no netlink library.
 	for _, socket := range sockets {
 		if int(socket.LocalPort) == conn.RemoteAddr().(*net.TCPAddr).Port && int(socket.RemPort) == conn.LocalAddr().(*net.TCPAddr).Port && socket.Inode != 0 {
 			return fmt.Sprintf("socket:[%d]", socket.Inode), true

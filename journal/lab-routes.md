@@ -1,0 +1,63 @@
+# Routes, forks and a replicated database in the lab
+
+The lab knew one pair of ledgers under Prague's rules, and one PostgreSQL. Routes, fills and automatic failover all need to be tested before they are built, so the lab had to come first.
+It named a ledger on 704 lines.
+
+## A route is a view
+
+| Option | For | Against |
+| --- | --- | --- |
+| Replace `protocol.Side` by a ledger's number everywhere | One world, with no indirection | Every `[2]` in the load, the checker, the thief and the liars changes, and so does every test that starts a network. The checker would mix routes that it is meant to judge apart |
+| Start a whole network for each route | Hardly any change | Ashgrove must be one ledger: its gas, its reorgs and its dollar are what routes share |
+| **A scenario and a plan seen through one route** (chosen) | `Side` keeps its meaning, as home or destination. A file that has just been read is Brindle's view, so old callers did not change | A view is a copy, and goes stale. The faults took theirs before the plan had ports, and the first counterfeit found no validator |
+
+Each route gets the existing load and the existing checker. Three things really are shared, and each is handled once:
+- **Nonces on Ashgrove.** A user may deposit on several routes, so the schedule numbers its transactions across all of them.
+- **The dollar's balances.** Every route's checker replays all of the token's events, from one opening that covers all routes. One feed of Ashgrove serves them all.
+- **The end of the run.** The checkers stop together, since a broken route can send money into another.
+
+The schedules and openings of all 56 files in `lab/scenarios` and `mixes/` were hashed before and after, with durations cut to 4 s. None changed.
+
+`trestle` serves one route in a process, so `processesOf` starts each service once for each route. Each such process that sends on Ashgrove needs a key of its own, so there is a treasury for each route too.
+
+## Money that crosses
+
+No new accounting was needed. A route's checker already requires every token that leaves its Escrow to be claimed by one of its own entries, and every entry to be paid into its own Escrow.
+`crossed_routes` names the cause when such a transaction also involves another route's Vault or Escrow. Four planted faults show it, each on a route that is already broken, where most else is tolerated.
+
+One rule had to give. A payout that is recorded as a debt was a violation unless its recipient is blocked. An Escrow that a counterfeit has emptied may now record debts, since the shortfall is a finding of its own.
+
+## A fork at a moment of the run
+
+`fork_at` counts from when every process is ready, and go-ethereum wants the time in its config at start-up.
+
+| Option | Why not |
+| --- | --- |
+| Guess when the network will be ready | Building two million users takes from seconds to minutes |
+| Restart the nodes with the time | Then they are not ready, and the question returns |
+| **An entry in the ledger's log** (chosen) | go-ethereum has no way to change its config, so the node writes the one word in place. Both values give every existing block the same rules |
+
+Under Amsterdam go-ethereum fixes a transaction's execution gas at 16,777,216, so a file with another `max_tx_gas` is refused. A wrong guess: that the two system contracts which Amsterdam adds could be left out. The first block failed.
+
+Nodes used to have Prague's rules always. They now have Osaka's wherever `max_tx_gas` allows it.
+
+The first run of `fork-day` found two bugs that the simulation and the test on stock geth had missed: [fork-1](bugs/fork-1.md) and [fork-2](bugs/fork-2.md). Both need work to be waiting at the moment of the fork.
+
+## A counterfeit
+
+It is an entry that names a block's number, and every block with that number carries it out. Putting it in one block was simpler, but a random reorg would then undo the fault.
+
+There are no onward transfers yet, so the attacker makes one by hand: it burns to itself, and deposits half of what arrives on the next route.
+
+## Patroni
+
+**Cutting a machine off.** Every other process is given its own link to each peer. Patroni and etcd publish one address for all callers, so that cannot work. An exchange listens there, finds the calling
+process in `/proc`, and passes the connection to that process's link.
+
+**Keeping hold of PostgreSQL.** Patroni starts it in a session of its own and lets go, so a kill would miss it. The machine's process adopts orphans, and a small keeper ends the server if the lab itself is killed.
+
+**Debian 12's Patroni 3.0.2 loses commits through etcd's version 3.** The first test cut the primary off for 30 s. The standby was promoted, and acknowledged payments. When the cut ended, the old primary wrote its own name over the leader's key,
+and was promoted again. Seven acknowledged payments were in no block, and the gateway rightly answered `needs_recovery`. In that release, renewing the key through version 3 compares nothing. Patroni's pull request 2689, of May 2023, fixed it.
+Version 2 has always compared, so the lab uses that. The same file then passed: a cut of the primary, a wiped standby and a killed primary, over two routes, with 2,206 payments and a longest wait of 33 s.
+
+A gateway holds up to 20 connections, and six of them ran a new primary out of its 100. The lab now sets `max_connections` by the number of gateways.
