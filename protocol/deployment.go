@@ -32,13 +32,15 @@ type End struct {
 	Custodian common.Address `toml:"custodian,omitzero" json:"custodian,omitzero"`
 	Reader    common.Address `toml:"reader,omitzero"    json:"reader,omitzero"`
 	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
+	// Delivery is the module that runs Bridge's deliveries. The ends of commit 47ddc915 and before have none.
+	Delivery common.Address `toml:"delivery,omitzero" json:"-"`
 	// Governance, References and Slot are named only so that nothing is sent to them. A file of commit 530cbd75 lacks them.
 	Governance common.Address `toml:"governance,omitzero" json:"governance,omitzero"`
 	References common.Address `toml:"references,omitzero" json:"references,omitzero"`
 	Slot       common.Address `toml:"slot,omitzero"       json:"slot,omitzero"` // the newest, even if a move has put it out of use
 	// Earlier lists the ends that served Inbox before Bridge, oldest first.
 	Earlier []common.Address `toml:"earlier_bridges,omitempty" json:"earlier_bridges,omitempty"`
-	// EarlierHelpers lists the Readers, Sponsors and Slots of those ends, so that nothing is sent to them.
+	// EarlierHelpers lists the Readers, Sponsors, Slots and modules of those ends, so that nothing is sent to them.
 	EarlierHelpers []common.Address `toml:"earlier_helpers,omitempty" json:"earlier_helpers,omitempty"`
 	// DeployedAt is the block that created the first of those ends. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
@@ -57,7 +59,7 @@ func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.B
 
 // Helpers lists the contracts around the ends, but for the custodian. Both ends are created with them as dead ends.
 func (e End) Helpers() []common.Address {
-	all := append([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot}, e.EarlierHelpers...)
+	all := append([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot, e.Delivery}, e.EarlierHelpers...)
 	return slices.DeleteFunc(all, func(helper common.Address) bool { return helper == common.Address{} })
 }
 

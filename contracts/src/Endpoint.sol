@@ -1,43 +1,49 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {Controls} from "./Controls.sol";
-import {Delivery} from "./Delivery.sol";
+import {Core} from "./Core.sol";
+import {Dispatch} from "./Dispatch.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IPermanent} from "./interfaces/IPermanent.sol";
-import {Config, LANES} from "./interfaces/Types.sol";
+import {ISlot} from "./interfaces/ISlot.sol";
+import {Config, LANES, Parts} from "./interfaces/Types.sol";
 import {TypedData} from "./libraries/TypedData.sol";
-import {Outbox} from "./Outbox.sol";
+import {Settings} from "./Settings.sol";
 
-abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransient {
+/// @notice What the Vault and the Minter have in common, and how one end hands over to the next.
+abstract contract Endpoint is IEndpoint, Controls, Settings, Dispatch {
     bytes32 private constant HANDOVER_TYPE = keccak256("Handover(address successor,uint256 validBefore)");
 
-    /// @dev When this end took over its predecessor's lanes, or zero if they began empty.
-    uint256 internal _movedAt;
+    /// @dev False if the predecessor is of a release without parts and switches.
+    bool private immutable FOLLOWS_PARTS;
 
-    constructor(Config memory config, address[] memory helpers)
-        Controls(config)
-        Outbox(config, helpers)
-        Delivery(config)
+    constructor(Config memory config, address[] memory helpers, Parts memory given)
+        Core(config, helpers, given)
+        Settings(config)
+        Dispatch(given)
     {
         // The permanent contracts must obey one end: this one, or the one that will hand them over to it.
-        address obeyed = inbox.endpoint();
-        if (obeyed != address(this) && obeyed != predecessor) revert BadRoute();
-        if (references.endpoint() != obeyed || custodian.endpoint() != obeyed) revert BadRoute();
-        if (config.slot != address(0) && address(slot.inbox()) != address(inbox)) revert BadRoute();
+        address obeyed = INBOX.endpoint();
+        if (obeyed != address(this) && obeyed != PREDECESSOR) revert BadRoute();
+        if (REFERENCES.endpoint() != obeyed || CUSTODIAN.endpoint() != obeyed) revert BadRoute();
+        if (config.slot != address(0) && address(SLOT.inbox()) != address(INBOX)) revert BadRoute();
         // SECURITY: all share one set of roles, so a move gives nobody a power that it lacked.
-        if (address(custodian.governance()) != address(governance)) revert BadRoute();
+        if (address(CUSTODIAN.governance()) != address(governance)) revert BadRoute();
         if (obeyed == address(this)) return;
 
-        IEndpoint old = IEndpoint(predecessor);
+        IEndpoint old = IEndpoint(PREDECESSOR);
         if (address(old.references()) != config.references) revert BadRoute();
         if (address(old.custodian()) != config.custodian) revert BadRoute();
         // Entries that are under way must still fit their lanes, and become final by the same rule.
-        if (old.remoteChainId() != remoteChainId || old.finalityTag() != finalityTag) revert BadRoute();
+        if (old.remoteChainId() != REMOTE_CHAIN_ID || old.finalityTag() != FINALITY_TAG) revert BadRoute();
         for (uint8 lane; lane < LANES; lane++) {
-            if (old.laneLimit(lane) != laneLimit(lane)) revert BadLaneLimits();
+            if (old.laneLimit(lane) != _laneLimit(lane)) revert BadLaneLimits();
         }
+        try old.parts{gas: 50_000}() returns (Parts memory oldParts) {
+            _checkKeeps(oldParts);
+            FOLLOWS_PARTS = true;
+        } catch {}
     }
 
     function handOver(address successor, uint256 validBefore, bytes calldata endorsements)
@@ -47,12 +53,12 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
     {
         if (block.timestamp >= validBefore) revert EndorsementExpired(validBefore);
         governance.verify(handoverDigest(successor, validBefore), endorsements);
-        if (address(IEndpoint(successor).inbox()) != address(inbox)) revert NotASuccessor(successor);
+        if (address(IEndpoint(successor).inbox()) != address(INBOX)) revert NotASuccessor(successor);
 
-        phase = Phase.Retired;
+        _phase = Phase.Retired;
         emit HandedOver(successor);
 
-        IPermanent[3] memory permanent = [IPermanent(inbox), references, custodian];
+        IPermanent[3] memory permanent = [IPermanent(INBOX), REFERENCES, CUSTODIAN];
         for (uint256 i; i < permanent.length; i++) {
             permanent[i].setEndpoint(successor);
         }
@@ -61,12 +67,13 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
 
     /// @dev SECURITY: a move must not be a way to resume, to leave a wind-down, or to undo a change of the rules.
     function takeOver() external {
-        if (msg.sender != predecessor && msg.sender != address(custodian)) revert NotPredecessor(msg.sender);
-        if (phase != Phase.Waiting) revert WrongPhase(phase);
-        phase = Phase.Open;
+        if (msg.sender != PREDECESSOR && msg.sender != address(CUSTODIAN)) revert NotPredecessor(msg.sender);
+        if (_phase != Phase.Waiting) revert WrongPhase(_phase);
+        _phase = Phase.Open;
 
-        IEndpoint old = IEndpoint(predecessor);
-        if (msg.sender == predecessor) {
+        IEndpoint old = IEndpoint(PREDECESSOR);
+        if (msg.sender == PREDECESSOR) {
+            if (FOLLOWS_PARTS) _continueSwitches(old);
             _continueControls(old);
             _continueOutbox(old);
             _movedAt = block.timestamp;
@@ -77,5 +84,23 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
 
     function handoverDigest(address successor, uint256 validBefore) public view returns (bytes32) {
         return TypedData.digest(address(this), abi.encode(HANDOVER_TYPE, successor, validBefore));
+    }
+
+    function switches() external view returns (Switches memory) {
+        return Switches(_intake == Intake.Closed, _onwardOpen);
+    }
+
+    function slot() external view returns (ISlot) {
+        return SLOT;
+    }
+
+    function dailyRoom(uint8 lane) external view returns (uint256) {
+        _ask(DELIVERY, "delivery");
+    }
+
+    function _continueSwitches(IEndpoint old) private {
+        Switches memory set = old.switches();
+        _onwardOpen = set.onwardOpen;
+        if (set.depositsClosed) _intake = Intake.Closed;
     }
 }

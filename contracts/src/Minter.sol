@@ -1,50 +1,27 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {Address} from "@openzeppelin/contracts/utils/Address.sol";
-import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
-import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {Burning} from "./Burning.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IMint, NOT_REDEEMED} from "./interfaces/IMint.sol";
 import {IMinter} from "./interfaces/IMinter.sol";
-import {
-    Authorization,
-    Batch,
-    BURN,
-    CHUNK_SIZE,
-    Config,
-    DEPOSIT,
-    Group,
-    LANES,
-    MAX_LIFETIME,
-    REFUND
-} from "./interfaces/Types.sol";
-import {BURN_TYPE, BurnOrders, NOTE_SIZE, ORDER_SIZE} from "./libraries/BurnOrders.sol";
-import {Fold, HotLoops} from "./libraries/HotLoops.sol";
+import {Authorization, Batch, CHUNK_SIZE, Config, Group, LANES, Link, Parts} from "./interfaces/Types.sol";
+import {BURN_TYPE, NOTE_SIZE, ORDER_SIZE, SignedBurns} from "./libraries/SignedBurns.sol";
 import {TypedData} from "./libraries/TypedData.sol";
-import {PAYMENT_SIZE, SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
+import {PAYMENT_SIZE, Wire} from "./libraries/Wire.sol";
 import {Words} from "./libraries/Words.sol";
 
-contract Minter is IMinter, Endpoint {
+/// @notice Takes plain burns and instant payments itself, since a module would add 2,700 gas to each, and passes on all else.
+contract Minter is IMinter, Burning, Endpoint {
     using Wire for uint256;
-    using Wire for bytes26;
     using Words for bytes;
 
-    bytes26 private constant BURN_HEADER = bytes1(BURN);
-    /// @dev No deadline that the Vault gives is further off, with two hours for a tag and two for the ledgers' clocks.
-    uint256 private constant HORIZON = MAX_LIFETIME + 4 hours;
-    /// @dev A backlog can grow for this long, or anyone could get in first with a small one.
-    uint256 private constant GROWTH = 1 hours;
-    /// @dev SECURITY: a count that was forged, or that a reorg has orphaned, must not refund a lane for good.
-    uint256 private constant LAPSE = 1 days;
-
-    mapping(uint8 lane => Backlog) public backlogOf;
-
-    constructor(Config memory config, address[] memory helpers) Endpoint(config, helpers) {
-        if (!inbox.takesDeposits()) revert BadRoute();
+    constructor(Config memory config, address[] memory helpers, Parts memory given) Endpoint(config, helpers, given) {
+        if (!INBOX.takesDeposits()) revert BadRoute();
         // SECURITY: with two records of one window, a signed burn could be paid once by each.
-        if (address(references.mint()) != config.custodian) revert BadRoute();
+        if (address(REFERENCES.mint()) != config.custodian) revert BadRoute();
         if (IMint(config.custodian).references() != config.references) revert BadRoute();
+        _onwardOpen = PREDECESSOR == address(0) && ONWARD != address(0);
     }
 
     function burn(Burn calldata order) external payable nonReentrant {
@@ -69,13 +46,12 @@ contract Minter is IMinter, Endpoint {
                 uint256 count = _burnSigned(lane, orders[lane]);
                 (burned, fees) = (burned + count, fees + count * _fee(lane));
             }
-            if (msg.value < fees) revert WrongFee(msg.value, fees);
-            if (msg.value > fees) Address.sendValue(payable(msg.sender), msg.value - fees);
         }
+        _takeFee(fees);
     }
 
     function payMany(Batch calldata batch) external nonReentrant {
-        if (windingDown) revert WindingDown();
+        if (_windingDown()) revert WindingDown();
         bytes32 batches = _beginBatch(batch);
         for (uint256 i; i < batch.groups.length; i++) {
             Group calldata group = batch.groups[i];
@@ -83,34 +59,10 @@ contract Minter is IMinter, Endpoint {
             emit Paid(msg.sender, group.firstRef, _useGroup(group, batches), payments, group.texts);
             for (uint256 offset; offset < payments.length; offset += PAYMENT_SIZE) {
                 address recipient = payments.word(offset).recipient();
-                if (isDeadEnd(recipient)) revert BadRecipient(recipient);
+                if (_isDeadEnd(recipient)) revert BadRecipient(recipient);
             }
             _mint().transferMany(msg.sender, payments);
         }
-    }
-
-    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external nonReentrant {
-        uint256[] memory noRows;
-        _settleAll(_admit(attestations, runs, noRows), 0);
-    }
-
-    function noteBacklog(uint8 lane, Attestation calldata attestation) external {
-        inbox.verify(attestation.checkpoint, attestation.signatures);
-        Backlog storage backlog = backlogOf[lane];
-        uint256 count = attestation.checkpoint[lane].count;
-        if (_mint().mintRoom() >= MAX_AMOUNT) revert NoBacklog();
-        unchecked {
-            if (backlog.count <= inbox.cursor(lane).count || block.timestamp > backlog.lapsesAt + LAPSE) {
-                backlog.lapsesAt = block.timestamp + (GROWTH + HORIZON);
-            } else if (count <= backlog.count || block.timestamp + HORIZON > backlog.lapsesAt) {
-                revert NoBacklog();
-            }
-        }
-        backlog.count = count;
-    }
-
-    function latestDeadline() external view returns (uint256) {
-        return _hasHorizon() ? block.timestamp + HORIZON : type(uint40).max;
     }
 
     function burnDigest(Burn calldata order, Authorization calldata authorization) public view returns (bytes32) {
@@ -127,95 +79,62 @@ contract Minter is IMinter, Endpoint {
         return TypedData.digest(address(this), fields);
     }
 
-    function _itemSize() internal pure override returns (uint256) {
-        return PAYMENT_SIZE;
+    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
+        _run(DELIVERY, "delivery");
     }
 
-    function _payment(uint256 item, uint256[] memory) internal pure override returns (uint256) {
-        return item;
+    function deliverLots(Attestation[] calldata attestations, Run[3] calldata runs, bytes calldata table) external {
+        _run(DELIVERY, "delivery");
     }
 
-    function _accepts(uint8 kind) internal pure override returns (bool) {
-        return kind == DEPOSIT;
+    function noteBacklog(uint8 lane, Attestation calldata attestation) external {
+        _run(DELIVERY, "delivery");
     }
 
-    /// @dev If expired deposits spent the daily cap, a queue that outlasted their deadline would leave none of it for
-    /// mints. SECURITY: they still spend the burst cap, which limits how fast forged refunds can be queued, and each
-    /// refund spends the Vault's caps.
-    function _spendsDailyCap(bytes26 header) internal view override returns (bool) {
-        return !_isExpired(header);
+    function backlogOf(uint8 lane) external view returns (uint256 count, uint256 lapsesAt) {
+        _ask(DELIVERY, "delivery");
     }
 
-    function _charge(Fold memory fold, bytes calldata items, uint256 room, uint256[] memory)
-        internal
-        pure
-        override
-        returns (uint256 taken, uint256)
+    function latestDeadline() external view returns (uint256) {
+        _ask(DELIVERY, "delivery");
+    }
+
+    function burnOrder(BurnOrder calldata order, Authorization calldata authorization) external payable {
+        _run(ORDERS, "orders");
+    }
+
+    function burnPacked(
+        uint256 chainId,
+        address feeRecipient,
+        bytes calldata table,
+        bytes calldata orders,
+        Link calldata link
+    ) external payable returns (uint256 burned) {
+        _run(ORDERS, "orders");
+    }
+
+    function burnOrderDigest(BurnOrder calldata order, Authorization calldata authorization)
+        external
+        view
+        returns (bytes32)
     {
-        (bytes32 hash, bytes26 header, uint256 least, uint256 most) = (fold.hash, fold.header, fold.least, fold.most);
-        unchecked {
-            for (; taken < items.length; taken += PAYMENT_SIZE) {
-                uint256 payment = items.word(taken);
-                uint256 amount = payment.amount();
-                if (amount < least || amount > most || amount > room) break;
-                (hash, room) = (HotLoops.step(hash, header, payment), room - amount);
-            }
-        }
-        fold.hash = hash;
-        return (taken, room);
+        _ask(ORDERS, "orders");
     }
 
-    /// @dev SECURITY: the choice between a mint and a refund rests on this ledger's state alone. No failure is caught,
-    /// so running out of gas reverts the delivery and cannot turn a mint into a skip.
-    function _settle(Chunk memory chunk, uint256[] memory) internal override returns (uint256 uncredited) {
-        bytes memory segments = chunk.segments;
-        bytes memory payments = Words.buffer(segments.length);
-        unchecked {
-            for (uint256 offset; offset < segments.length;) {
-                (bytes26 header, uint256 count) = segments.load(offset).split();
-                if (_isExpired(header)) uncredited |= ~(type(uint256).max << count) << payments.length / PAYMENT_SIZE;
-                payments.appendPart(segments, offset + SEGMENT_SIZE, count * PAYMENT_SIZE);
-                offset += SEGMENT_SIZE + count * PAYMENT_SIZE;
-            }
-        }
-        uint256 expired = uncredited |= _lapsedIn(chunk, payments.length / PAYMENT_SIZE);
-        uncredited |= _deadEndsIn(payments);
-        uncredited |= _mint().mintMany(payments, uncredited | chunk.voided);
-        uncredited &= ~chunk.voided;
-        _refundAll(chunk, uncredited, expired);
+    function burnRows(uint256 chainId, Batch calldata batch) external payable {
+        _run(BATCHES, "batches");
     }
 
-    /// @dev Returns a bit for each of a chunk's `size` entries that is in a backlog whose time is up.
-    function _lapsedIn(Chunk memory chunk, uint256 size) private view returns (uint256) {
-        if (predecessor == address(0)) return 0;
-        Backlog storage backlog = backlogOf[chunk.lane];
-        unchecked {
-            if (block.timestamp <= backlog.lapsesAt || block.timestamp > backlog.lapsesAt + LAPSE) return 0;
-        }
-        return ~(type(uint256).max << Math.min(size, Math.saturatingSub(backlog.count, chunk.previous.count)));
+    function burnOnward(uint256 chainId, address refundTo, Batch calldata batch) external payable {
+        _run(ONWARD, "onward");
     }
 
-    function _refundAll(Chunk memory chunk, uint256 mask, uint256 expired) private {
-        (uint256 offset, uint256 left, bytes26 header) = (0, 0, 0);
-        unchecked {
-            for (uint64 number = chunk.previous.count + 1; mask != 0; number++) {
-                if (left == 0) {
-                    (header, left) = chunk.segments.load(offset).split();
-                    offset += SEGMENT_SIZE;
-                }
-                if (mask & 1 == 1) _refund(chunk.lane, number, header, chunk.segments.load(offset), expired & 1 == 1);
-                (offset, left, mask, expired) = (offset + PAYMENT_SIZE, left - 1, mask >> 1, expired >> 1);
-            }
-        }
+    function setOnwardOpen(bool isOpen) external {
+        _run(ONWARD, "onward");
     }
 
-    /// @dev A refund has none of a transfer's checks, since one that failed would stop the lane.
-    function _refund(uint8 lane, uint64 number, bytes26 header, uint256 payment, bool isExpired) private {
-        address skipped = payment.recipient();
-        Origin memory origin = Origin(lane, skipped, Wire.header(REFUND, skipped, SafeCast.toUint40(number)));
-        uint64 refund = _appendOne(origin, Wire.payment(header.sender(), payment.amount()), "");
-        SkipReason reason = isExpired ? SkipReason.Expired : SkipReason.Refused;
-        emit Skipped(lane, (number - 1) / CHUNK_SIZE, number, reason, refund);
+    function fill(uint8 lane, Lot[] calldata lots) external returns (uint256 filled) {
+        _run(FILLING, "filling");
     }
 
     function _burnOne(address owner, Burn calldata order, bytes memory note) private {
@@ -236,7 +155,7 @@ contract Minter is IMinter, Endpoint {
             for (uint256 i; i < debits.length; i++) {
                 if (usedBefore[i] == NOT_REDEEMED) continue;
                 payments.put(orders.word(i * ORDER_SIZE), PAYMENT_SIZE);
-                notes.put(BurnOrders.note(debits[i], usedBefore[i]), NOTE_SIZE);
+                notes.put(SignedBurns.note(debits[i], usedBefore[i]), NOTE_SIZE);
                 if (++burned % CHUNK_SIZE == room % CHUNK_SIZE) _flush(lane, payments, notes);
             }
         }
@@ -247,13 +166,13 @@ contract Minter is IMinter, Endpoint {
     function _debitsOf(uint8 lane, bytes calldata orders) private view returns (uint256[] memory debits) {
         if (orders.length % ORDER_SIZE != 0) revert MalformedBatch();
         debits = new uint256[](orders.length / ORDER_SIZE);
-        (uint256 least, uint256 most) = (_leastSent(lane), laneLimit(lane));
-        BurnOrders.Verifier memory verifier = BurnOrders.verifier(remoteChainId, repairMark());
+        (uint256 least, uint256 most) = (_leastSent(lane), _laneLimit(lane));
+        SignedBurns.Verifier memory verifier = SignedBurns.verifier(REMOTE_CHAIN_ID, _repairMark());
         unchecked {
             for (uint256 i; i < debits.length; i++) {
                 uint256 payment = orders.word(i * ORDER_SIZE);
-                if (payment.amount() < least || payment.amount() > most || isDeadEnd(payment.recipient())) continue;
-                debits[i] = BurnOrders.debit(verifier, orders[i * ORDER_SIZE:]);
+                if (payment.amount() < least || payment.amount() > most || _isDeadEnd(payment.recipient())) continue;
+                debits[i] = SignedBurns.debit(verifier, orders[i * ORDER_SIZE:]);
             }
         }
     }
@@ -263,25 +182,5 @@ contract Minter is IMinter, Endpoint {
         _append(Origin(lane, address(0), BURN_HEADER), payments.length / PAYMENT_SIZE, bytes.concat(payments, notes));
         payments.clear();
         notes.clear();
-    }
-
-    function _checkChain(uint256 chainId) private view {
-        if (chainId != remoteChainId) revert WrongChain(chainId, remoteChainId);
-    }
-
-    function _isExpired(bytes26 header) private view returns (bool) {
-        uint256 deadline = header.detail();
-        unchecked {
-            return block.timestamp > deadline || windingDown || (deadline > block.timestamp + HORIZON && _hasHorizon());
-        }
-    }
-
-    /// @dev An earlier Vault may have allowed any lifetime. Its deposits get the greatest one, counted from the move.
-    function _hasHorizon() private view returns (bool) {
-        return _movedAt != 0 && block.timestamp > _movedAt + MAX_LIFETIME;
-    }
-
-    function _mint() private view returns (IMint) {
-        return IMint(address(custodian));
     }
 }

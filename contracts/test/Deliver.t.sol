@@ -5,7 +5,16 @@ import {IControls} from "../src/interfaces/IControls.sol";
 import {IDelivery} from "../src/interfaces/IDelivery.sol";
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {BURN, DEPOSIT, Position, REFUND, Tally} from "../src/interfaces/Types.sol";
+import {
+    BURN,
+    DEPOSIT,
+    FAST_DEPOSIT,
+    ONWARD_BURN,
+    ONWARD_DEPOSIT,
+    Position,
+    REFUND,
+    Tally
+} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {bound, err, Vm, vm} from "./support/Vm.sol";
 import {Delivery, Wire} from "./support/Wire.sol";
@@ -154,7 +163,9 @@ abstract contract DeliverTest is OneEnd {
     }
 
     function testRejectsAKindThatItDoesNotTakeWhoeverSigned() public {
-        for (uint8 kind; kind < 5; kind++) {
+        for (uint8 kind; kind < 9; kind++) {
+            // These have forms and tests of their own.
+            if (isVault(end) ? kind == ONWARD_BURN : kind == FAST_DEPOSIT || kind == ONWARD_DEPOSIT) continue;
             bytes memory forged = entry(bob, UNIT);
             forged[0] = bytes1(kind);
             Delivery memory delivery = signed(inLane(0, forged));

@@ -51,9 +51,9 @@ abstract contract DeployTest is OneEnd {
         c.predecessor = address(0);
         rejectsConfig(c, err(IOutbox.BadRoute.selector));
 
-        c = good();
-        vm.expectRevert(err(IOutbox.BadRoute.selector));
-        this.deploy(isVault(end) ? "Minter" : "Vault", abi.encode(c, new address[](0)));
+        string memory other = isVault(end) ? "Minter" : "Vault";
+        vm.mockCallRevert(address(end), abi.encodeCall(IEndpoint.parts, ()), ""); // Its records are for the other kind.
+        rejectsArgs(other, deployParts(other, good()), err(IOutbox.BadRoute.selector));
     }
 
     function testRejectsAnInboxMadeForTheOtherEnd() public {
@@ -163,7 +163,8 @@ abstract contract DeployTest is OneEnd {
     }
 
     function rejectsConfig(Config memory c, bytes memory reason) private {
-        rejectsArgs(isVault(end) ? "Vault" : "Minter", abi.encode(c, new address[](0)), reason);
+        string memory name = isVault(end) ? "Vault" : "Minter";
+        rejectsArgs(name, deployParts(name, c), reason);
     }
 
     function rejectsArgs(string memory name, bytes memory args, bytes memory reason) private {
@@ -178,11 +179,18 @@ contract DeployAtMinterTest is DeployTest, AtMinter {}
 
 contract SizeTest {
     function testEveryContractHasBytesToSpare() public view {
-        string[16] memory names = [
+        string[28] memory names = [
             "BackedToken",
+            "BurnOrders",
+            "BurnRows",
+            "DepositBatches",
+            "DepositOrders",
             "Escrow",
             "Executor",
             "FiatMint",
+            "Filling",
+            "Fills",
+            "Forwarder",
             "Governance",
             "Inbox",
             "LegacyEscrow",
@@ -190,17 +198,20 @@ contract SizeTest {
             "LegacyMint",
             "LegacyReferences",
             "Minter",
+            "Mints",
+            "OnwardBurns",
+            "OnwardDeposits",
+            "Payouts",
             "Reader",
             "References",
+            "Rows",
             "Slot",
             "Sponsor",
             "Vault"
         ];
         for (uint256 i; i < names.length; i++) {
             string memory artifact = string.concat("contracts/out/", names[i], ".sol/", names[i], ".json");
-            bytes32 name = keccak256(bytes(names[i]));
-            uint256 spare = name == keccak256("Vault") || name == keccak256("Minter") ? 20 : 2_000;
-            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - spare, names[i]);
+            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - 4_000, names[i]);
         }
     }
 }

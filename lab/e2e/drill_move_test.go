@@ -41,9 +41,11 @@ import (
 
 // These drills follow "Moving to new contracts" in docs/runbooks/upgrade.md.
 
-// The bridge begins with the contracts of commit 530cbd75.
-func TestDrillOfAMove(t *testing.T) {
-	d := startDrillWith(t, network.Options{HasPreviousEnds: true})
+func TestDrillOfAMoveFrom530cbd75(t *testing.T) { drillMove(t, bridge.Release530cbd75) }
+func TestDrillOfAMoveFrom47ddc915(t *testing.T) { drillMove(t, bridge.Release47ddc915) }
+
+func drillMove(t *testing.T, from bridge.Release) {
+	d := startDrillWith(t, network.Options{Release: from})
 	once := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 5_000 * dollar, Reference: "paid before the move"}
 	d.pay(d.alice, once, transfer.Minted)
 	paid, err := d.Send(d.ctx, d.alice, once)
@@ -176,7 +178,7 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 		}},
 	} {
 		deployer := network.WalletKey(n + 1)
-		layout := bridge.Layout{Deployer: w.net.Accounts[deployer], Parts: []bridge.Part{bridge.ReaderPart, bridge.SponsorPart, bridge.EndPart}}
+		layout := bridge.Layout{Deployer: w.net.Accounts[deployer], Parts: []bridge.Part{bridge.ReaderPart, bridge.SponsorPart, bridge.DeliveryPart, bridge.EndPart}}
 		successor := protocol.Deployment{Ashgrove: layout.End(deployed.Ashgrove), Brindle: layout.End(deployed.Brindle)}
 		for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &successor.Ashgrove, protocol.Brindle: &successor.Brindle} {
 			settings := bridge.DefaultSettings(side)

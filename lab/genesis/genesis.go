@@ -67,8 +67,8 @@ type Spec struct {
 	Schedule *scenario.Schedule
 	Parties  []Parties // by route
 	Timelock uint32    // seconds; zero for the lab's default
-	// HasPreviousEnds is as in evmtest.Chain.
-	HasPreviousEnds bool
+	// Release is as in evmtest.Chain.
+	Release bridge.Release
 	// Root is the repository's folder, from which a scenario with USDC gets that token's code.
 	Root string
 }
@@ -128,7 +128,7 @@ func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.Ge
 		return nil, err
 	}
 	ledger := evmtest.NewChain(end.ChainID, new(time.Unix(0, 0)))
-	ledger.HasPreviousEnds = s.HasPreviousEnds
+	ledger.Release = s.Release
 	for _, spec := range routes {
 		deployment := spec.route().Deployment()
 		if err := ledger.Deploy(deployment.Route(chain.Outbound()), spec.route().deployer(), s.parties().Issuer, spec.settings(chain), setup...); err != nil {

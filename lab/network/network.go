@@ -173,7 +173,7 @@ func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error 
 		return err
 	}
 	spec := genesis.Spec{Timelock: n.TimelockSeconds, Root: filepath.Dir(filepath.Dir(options.Programs.Lab))}
-	spec.HasPreviousEnds = n.HasPreviousEnds
+	spec.Release = n.Release
 	for _, route := range n.Routes() {
 		spec.Parties = append(spec.Parties, route.parties())
 	}

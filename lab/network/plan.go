@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
@@ -42,8 +43,8 @@ type Options struct {
 	Wallets int `json:"wallets,omitempty"`
 	// TimelockSeconds replaces the lab's timelock of five seconds.
 	TimelockSeconds uint32 `json:"timelock_s,omitempty"`
-	// HasPreviousEnds starts with the contracts of commit 530cbd75, for a test of the move from them.
-	HasPreviousEnds bool `json:"previous_ends,omitempty"`
+	// Release starts with the contracts of an earlier release, for a test of the move from them.
+	Release bridge.Release `json:"release,omitempty"`
 	// Labels are the names and explorers that customers see, by side.
 	Labels [2]protocol.Labels `json:"labels,omitzero"`
 	// Hosts are the machines to spread over. Without any, all runs on loopback.

@@ -31,7 +31,8 @@ interface IDelivery is IShares {
     /// @param start The lane's count before the first entry of `segments`. It may be below the cursor.
     /// @param limit The most entries to consume. The others must still fold to the checkpoint.
     /// @param segments Each is a header (26), a count (2), and that many items. At the Minter an item is a payment (25).
-    /// At the Vault it is a row of the table of recipients (2) and an amount (5).
+    /// At the Vault it is a row of the table of recipients (2) and an amount (5). In a segment of onward burns it is
+    /// the entry's sender (20) and its payment (25), and the header's sender means nothing.
     struct Run {
         uint8 attestation;
         uint64 start;
@@ -45,7 +46,8 @@ interface IDelivery is IShares {
     /// @param voided The entries that a repair had voided, which had no effect.
     /// @param uncredited The entries for which a `Skipped` or a `Parked` was logged just before, so that a node cannot
     /// make one look credited by leaving its log out. All entries in neither mask were credited.
-    /// @param table At the Vault, the hash of the `Recipients` that this call logged. At the Minter, zero.
+    /// @param table At the Vault, the hash of the `Recipients` that this call logged. At the Minter, that of
+    /// its `LotsGiven`, or zero.
     /// @param segments As in `Run`, and exactly the entries that were consumed.
     event Delivered(
         uint8 indexed lane,

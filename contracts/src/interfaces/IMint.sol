@@ -40,7 +40,8 @@ interface IMint is ICustodian {
     function mintMany(bytes calldata payments, uint256 skip) external returns (uint256 refusals);
     function redeem(address from, uint256 amount) external;
 
-    /// @param debits Each is an owner (20), an amount (5), zeros (3) and a number in the owner's window (4), or is zero.
+    /// @param debits Each is an owner (20), an amount (5), three bytes that are ignored, and a number in the owner's
+    /// window (4), or is zero.
     /// @return usedBefore For each, the window's `usedAt` before it, or `NOT_REDEEMED`.
     function redeemMany(uint256[] calldata debits) external returns (uint256[] memory usedBefore);
 

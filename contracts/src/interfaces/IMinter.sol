@@ -2,11 +2,15 @@
 pragma solidity ^0.8.30;
 
 import {IEndpoint} from "./IEndpoint.sol";
+import {IFilling} from "./IFastDeposits.sol";
+import {IOnwardBurns} from "./IOnward.sol";
+import {IBurnOrders} from "./IOrders.sol";
+import {IBurnRows} from "./IRows.sol";
 import {Authorization, Batch} from "./Types.sol";
 
 /// @notice Brindle's end, which mints backed tokens for deposits and burns them for releases, through an `IMint`.
 /// `IMint` says when a sender needs an allowance.
-interface IMinter is IEndpoint {
+interface IMinter is IEndpoint, IBurnOrders, IBurnRows, IOnwardBurns, IFilling {
     /// @param chainId Must be Ashgrove's, so that a burn meant for another ledger fails.
     /// @param recipient Who is paid on Ashgrove.
     /// @param ref The sender's idempotency key. See `IReferences`.
@@ -37,6 +41,15 @@ interface IMinter is IEndpoint {
     /// @notice One group of `payMany` was paid. The fields mean what they do in `Group` and `Queued`.
     event Paid(address indexed sender, bytes32 firstRef, uint64 usedBefore, bytes payments, bytes texts);
 
+    /// @notice The table of lots to which this call's `Delivered` logs refer.
+    /// @param hash The Keccak-256 of `table`.
+    event LotsGiven(bytes32 indexed hash, bytes table);
+
+    /// @notice Some of the entries of the next `Delivered` were minted to a filler, which had paid their recipients.
+    /// @param entries Bit `i` is for entry `first + i`.
+    event Repaid(uint8 indexed lane, uint64 indexed chunk, address indexed filler, uint64 first, uint256 entries);
+
+    error LotNotGiven(bytes26 header);
     error WrongChain(uint256 given, uint256 expected);
     error NoBacklog();
 
@@ -65,6 +78,11 @@ interface IMinter is IEndpoint {
     /// @notice Follows the rules of `IDelivery`. A deposit that has expired, or whose recipient is refused or a dead
     /// end, is refunded by an entry in this end's outbox.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
+
+    /// @notice `deliver` for runs with fast deposits. It reverts if the lot of one that it consumes is left out.
+    /// A filled deposit is minted to its filler, unless it has expired or the filler is refused. It is then refunded.
+    /// @param table For each lot, the `terms` (32) and the ID (32) of its `Offered`.
+    function deliverLots(Attestation[] calldata attestations, Run[3] calldata runs, bytes calldata table) external;
 
     /// @notice Records that a lane's deposits up to a checkpoint have been sent, so they lapse in 31 hours. By then only
     /// those from a Vault without a greatest lifetime are unexpired. In its first hour, the backlog can be extended to

@@ -18,7 +18,7 @@ interface IOutbox {
     }
 
     /// @notice Consecutive entries of one chunk were appended.
-    /// @param sender Whose money moves. It is zero for `IMinter.burnSigned`, and the skipped recipient for a refund.
+    /// @param sender Whose money moves. It is zero for `burnSigned` and `burnPacked`, and the skipped recipient for a refund.
     /// @param previous The lane before these entries, the first of which has the number `previous.count + 1`.
     /// A reader can therefore start at any log, without asking for old state.
     /// @param head The entries' header (26) and their count (2).
@@ -27,6 +27,8 @@ interface IOutbox {
     ///  - A reference (32) and its `usedBefore` (5). Payment `i` has that reference plus `i`.
     ///  - A text reference (32) for each payment.
     ///  - If `sender` is zero, for each payment its owner (20), its number in that owner's window (4) and `usedBefore` (5).
+    ///  - For onward deposits, the same with each one's refund address, its index in the call, and zero.
+    /// If the header of onward burns or deposits has a zero sender, each entry's sender is the address in its note.
     /// `usedBefore` is the next block to search for an earlier reference of the series. See `IReferences.lookUp`.
     event Queued(
         uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes28 head, bytes items
@@ -60,7 +62,7 @@ interface IOutbox {
     function feeFor(uint256 amount) external view returns (uint256);
 
     /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both
-    /// ledgers, the token, the custodian, the inbox, and every end, reader and sponsor so far.
+    /// ledgers, the token, the custodian, the inbox, and the other contracts that the end was deployed with.
     function isDeadEnd(address account) external view returns (bool);
 
     /// @notice The block of this ledger's last repair, or zero. The `batches` of a signed order or a linked batch is

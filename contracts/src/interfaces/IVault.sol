@@ -2,11 +2,14 @@
 pragma solidity ^0.8.30;
 
 import {IEndpoint} from "./IEndpoint.sol";
+import {IDepositBatches} from "./IFastDeposits.sol";
+import {IOnwardDeposits} from "./IOnward.sol";
+import {IDepositOrders} from "./IOrders.sol";
 import {Authorization, Batch} from "./Types.sol";
 
 /// @notice Ashgrove's end, which locks dollars in the `Escrow` for deposits, and has it pay burns and refunds.
 /// Depositors give their allowance to the Vault.
-interface IVault is IEndpoint {
+interface IVault is IEndpoint, IDepositBatches, IDepositOrders, IOnwardDeposits {
     /// @param recipient Who is credited on Brindle.
     /// @param lifetime The seconds after which an undelivered deposit is no longer minted. It is refunded instead,
     /// as soon as the Vault's caps have room.
@@ -26,7 +29,14 @@ interface IVault is IEndpoint {
     /// @notice Room is kept for a lane's entries up to `count`.
     event RoomClaimed(uint8 indexed lane, uint64 count);
 
+    /// @notice The token refused the `Forwarder`, so `count` onward burns from `first` on were paid to their refund
+    /// addresses, or parked for them.
+    event NotForwarded(uint8 indexed lane, uint64 indexed chunk, uint64 first, uint256 count);
+
     error NothingToClaim();
+    /// @dev The token ran out of gas while new state was paid for from its gas. Deliver with a gas limit that leaves
+    /// state gas over (EIP-8037), or raise the Escrow's payout gas.
+    error PayoutNeedsStateGas(address recipient);
     error LifetimeTooShort(uint32 lifetime, uint32 minimum);
     error WrongAmountReceived(uint256 received, uint256 asked);
     error MalformedTable(uint256 length);
@@ -48,6 +58,7 @@ interface IVault is IEndpoint {
 
     /// @notice Follows the rules of `IDelivery`. It pays each row of the table in one token transfer, the sum of its
     /// entries. If the token refuses the sum, each entry is offered by itself before it is parked as a debt.
+    /// Onward burns are paid to the `Forwarder`.
     /// @param table From 1 to 4,096 recipients, of 20 bytes each.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs, bytes calldata table) external;
 

@@ -19,6 +19,9 @@ uint32 constant MAX_LIFETIME = 26 hours;
 uint8 constant DEPOSIT = 1;
 uint8 constant BURN = 2;
 uint8 constant REFUND = 3;
+uint8 constant FAST_DEPOSIT = 4;
+uint8 constant ONWARD_BURN = 5;
+uint8 constant ONWARD_DEPOSIT = 6;
 
 /// @notice The block that this ledger's nodes must report, by its JSON-RPC tag, before the entries in it are final.
 enum FinalityTag {
@@ -153,4 +156,27 @@ struct InboxConfig {
     bool takesDeposits;
     uint32 checkpointSize;
     CapLimits caps;
+}
+
+/// @notice The contracts that make up an end. A *module* is code that the end runs on its own storage, by
+/// `DELEGATECALL`. A *record* outlives the end, and obeys the one in service. None of them can be replaced but by a move.
+/// All but the first two may be zero. The end then refuses their calls, and the kinds of entry that need them.
+/// @param delivery The module `Payouts` or `Mints`.
+/// @param orders The module `DepositOrders` or `BurnOrders`.
+/// @param batches The module `DepositBatches` or `BurnRows`.
+/// @param onward The module `OnwardDeposits` or `OnwardBurns`.
+/// @param filling The module `Filling`, on Brindle.
+/// @param rows The record `Rows`, which `batches` needs.
+/// @param fills The record `Fills`, on Brindle, which `filling` needs.
+/// @param forwarder The record `Forwarder`, on Ashgrove.
+struct Parts {
+    address end;
+    address delivery;
+    address orders;
+    address batches;
+    address onward;
+    address filling;
+    address rows;
+    address fills;
+    address forwarder;
 }

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {ONWARD_SIZE} from "../interfaces/IOnward.sol";
 import {PAYMENT_SIZE, RELEASE_SIZE} from "./Wire.sol";
 
 /// @dev A lane's running hash, the header of the next entries, and the amounts that they may have.
@@ -134,6 +135,117 @@ library HotLoops {
             }
             let first := add(items, 32)
             found := sub(run(add(first, offset), add(first, end), add(rows, 32)), first)
+        }
+    }
+
+    /// @dev Folds whole payments until one is out of range or exceeds what is left of `allowed`. Returns the bytes that it took.
+    function foldMints(Fold memory fold, bytes calldata items, uint256 allowed)
+        internal
+        pure
+        returns (uint256 taken, uint256 left)
+    {
+        assembly ("memory-safe") {
+            function run(p, room, end, m, least, spread) -> stoppedAt, roomLeft {
+                for {} 1 { p := add(p, PAYMENT_SIZE) } {
+                    let payment := calldataload(p)
+                    let amount := and(shr(56, payment), 0xffffffffff)
+                    if or(or(gt(sub(amount, least), spread), gt(amount, room)), eq(p, end)) {
+                        stoppedAt := p
+                        roomLeft := room
+                        leave
+                    }
+                    room := sub(room, amount)
+                    mstore(add(m, 58), payment)
+                    mstore(m, keccak256(m, 83))
+                }
+            }
+            mcopy(mload(0x40), fold, 64)
+            let lowest := mload(add(fold, 64))
+            let range := sub(mload(add(fold, 96)), lowest)
+            taken, left := run(items.offset, allowed, add(items.offset, items.length), mload(0x40), lowest, range)
+            mstore(fold, mload(mload(0x40)))
+            taken := sub(taken, items.offset)
+        }
+    }
+
+    /// @dev `foldMints` for onward transfers, each of which has its own sender.
+    function foldOnward(Fold memory fold, bytes calldata items, uint256 allowed)
+        internal
+        pure
+        returns (uint256 taken, uint256 left)
+    {
+        assembly ("memory-safe") {
+            function run(p, room, end, m, least, spread) -> stoppedAt, roomLeft {
+                for {} 1 { p := add(p, ONWARD_SIZE) } {
+                    let payment := calldataload(add(p, 20))
+                    let amount := and(shr(56, payment), 0xffffffffff)
+                    if or(or(gt(sub(amount, least), spread), gt(amount, room)), eq(p, end)) {
+                        stoppedAt := p
+                        roomLeft := room
+                        leave
+                    }
+                    room := sub(room, amount)
+                    calldatacopy(add(m, 33), p, 20)
+                    mstore(add(m, 58), payment)
+                    mstore(m, keccak256(m, 83))
+                }
+            }
+            mcopy(mload(0x40), fold, 64)
+            let lowest := mload(add(fold, 64))
+            let range := sub(mload(add(fold, 96)), lowest)
+            taken, left := run(items.offset, allowed, add(items.offset, items.length), mload(0x40), lowest, range)
+            mstore(fold, mload(mload(0x40)))
+            taken := sub(taken, items.offset)
+        }
+    }
+
+    /// @dev Returns the sum of the onward transfers from `offset` up to `end`.
+    function sumOnward(bytes memory items, uint256 offset, uint256 end) internal pure returns (uint256 total) {
+        assembly ("memory-safe") {
+            function run(p, last) -> sum {
+                for {} 1 { p := add(p, ONWARD_SIZE) } {
+                    if iszero(lt(p, last)) { leave }
+                    sum := add(sum, and(mload(p), 0xffffffffff))
+                }
+            }
+            // The word that ends with the first amount.
+            let first := add(items, ONWARD_SIZE)
+            total := run(add(first, offset), add(first, end))
+        }
+    }
+
+    /// @dev Returns the sum of the payments that have a bit in `wanted`.
+    function sumPayments(bytes memory payments, uint256 wanted) internal pure returns (uint256 total) {
+        assembly ("memory-safe") {
+            function run(p, bits) -> sum {
+                for {} 1 { p := add(p, PAYMENT_SIZE) } {
+                    if iszero(bits) { leave }
+                    sum := add(sum, mul(and(mload(p), 0xffffffffff), and(bits, 1)))
+                    bits := shr(1, bits)
+                }
+            }
+            total := run(add(payments, PAYMENT_SIZE), wanted)
+        }
+    }
+
+    /// @dev Returns the offset of the first four payments from `offset` on of which one may pass the filter of last bytes,
+    /// or else an offset that is not below their length.
+    function nextSuspects(bytes memory payments, uint256 offset, uint256 filter) internal pure returns (uint256 found) {
+        assembly ("memory-safe") {
+            function run(p, end, bits) -> stoppedAt {
+                for {} 1 { p := add(p, 100) } {
+                    let two := mload(p)
+                    let hits := or(shr(byte(0, two), bits), shr(byte(25, two), bits))
+                    two := mload(add(p, 50))
+                    hits := or(hits, or(shr(byte(0, two), bits), shr(byte(25, two), bits)))
+                    if or(and(hits, 1), gt(p, end)) {
+                        stoppedAt := p
+                        leave
+                    }
+                }
+            }
+            let first := add(payments, 51)
+            found := sub(run(add(first, offset), add(first, mload(payments)), filter), first)
         }
     }
 }

@@ -18,6 +18,8 @@ uint256 constant SEGMENT_SIZE = 28;
 ///
 /// A deposit's detail is its deadline. A refund's sender is the recipient that was skipped, and its detail is the
 /// deposit's number. A burn's sender and detail are zero, so that all burns share a header.
+/// An onward burn's sender is its refund address, and its detail is the last ledger's chain ID. An onward deposit has the
+/// same sender, and a deadline. `Lots` has the header of a fast deposit.
 /// The running hash after an entry is the Keccak-256 of the hash before it and the entry's 51 bytes.
 /// On the stack, a payment or a release is the first bytes of a word, and the word's other bytes mean nothing.
 library Wire {
@@ -75,6 +77,11 @@ library Wire {
 
     function splitRelease(uint256 release) internal pure returns (uint256 row, uint256 value) {
         return (release >> 240, uint40(release >> 200));
+    }
+
+    /// @dev A mask of the first `count` entries.
+    function ones(uint256 count) internal pure returns (uint256) {
+        return ~(type(uint256).max << count);
     }
 
     function segment(bytes26 head, uint256 count) internal pure returns (uint256) {

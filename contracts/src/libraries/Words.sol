@@ -19,8 +19,27 @@ library Words {
 
     /// @dev Returns empty bytes with room to grow. The caller must keep within `capacity`.
     function buffer(uint256 capacity) internal pure returns (bytes memory data) {
-        unchecked {
-            clear(data = new bytes(capacity + 32));
+        assembly ("memory-safe") {
+            data := mload(0x40)
+            mstore(data, 0)
+            mstore(0x40, add(data, and(add(capacity, 95), not(31))))
+        }
+    }
+
+    /// @dev Gives back what a buffer of that capacity has not used, if nothing was allocated after it.
+    function trim(bytes memory data, uint256 capacity) internal pure {
+        assembly ("memory-safe") {
+            if eq(mload(0x40), add(data, and(add(capacity, 95), not(31)))) {
+                mstore(0x40, add(data, and(add(mload(data), 63), not(31))))
+            }
+        }
+    }
+
+    /// @dev The caller must keep within `data`.
+    function slice(bytes calldata data, uint256 offset, uint256 size) internal pure returns (bytes calldata part) {
+        assembly ("memory-safe") {
+            part.offset := add(data.offset, offset)
+            part.length := size
         }
     }
 

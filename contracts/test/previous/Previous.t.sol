@@ -3,18 +3,64 @@ pragma solidity ^0.8.30;
 
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IOnwardBurns} from "../../src/interfaces/IOnward.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
+import {IReferences} from "../../src/interfaces/IReferences.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
 import {Config} from "../../src/interfaces/Types.sol";
 import {Fixture} from "../support/Fixture.sol";
 import {err, vm} from "../support/Vm.sol";
+import {Wire} from "../support/Wire.sol";
 
-/// @notice The move from the ends of commit 530cbd75, whose creation code is in contracts/bindings.
-contract PreviousTest is Fixture {
+/// @notice The move from the ends of an earlier release, whose creation code is in contracts/bindings.
+abstract contract FromEarlierEnds is Fixture {
+    function release() internal pure virtual returns (string memory);
+
+    /// @dev The ends of 530cbd75 ignore the helpers.
     function deployEnd(string memory name, Config memory c) internal override returns (address) {
         if (c.predecessor != address(0)) return super.deployEnd(name, c);
-        string memory code = vm.readFile(string.concat("contracts/bindings/530cbd75/", name, ".hex"));
-        return create(bytes.concat(vm.parseBytes(code), abi.encode(c)));
+        string memory code = vm.readFile(string.concat("contracts/bindings/", release(), "/", name, ".hex"));
+        return create(bytes.concat(vm.parseBytes(code), abi.encode(c, helpersOf(c))));
+    }
+
+    function testTransfersUnderWayAndPaidReferencesOutliveTheMove() public {
+        back(alice, 3 * UNIT);
+        vm.recordLogs();
+        callAs(alice, address(minter), abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, bob, "once")));
+        noteQueued();
+        (IVault nextVault, IMinter nextMinter) = deploySuccessors();
+        handOver(minter, nextMinter);
+        deposit(alice, bob, 2 * UNIT);
+        relay(minter);
+        handOver(vault, nextVault);
+        relay(vault);
+
+        vm.assertEq(abi.encode(dollar.balanceOf(bob), backed.balanceOf(bob)), abi.encode(UNIT, 2 * UNIT));
+        vm.assertEq(abi.encode(escrow.held(), mint.isSound()), abi.encode(claims(), true));
+        vm.expectRevert(abi.encodeWithSelector(IReferences.ReferenceUsed.selector, alice, bytes32("once")));
+        callAs(alice, address(minter), abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, bob, "once")));
+    }
+
+    /// @dev The old Vault would stop its lane at one.
+    function testOnwardBurnsAreClosedAfterTheMove() public {
+        back(alice, UNIT);
+        (, IMinter next) = deploySuccessors();
+        handOver(minter, next);
+        vm.expectRevert(err(IOnwardBurns.OnwardClosed.selector));
+        vm.prank(alice);
+        minter.burnOnward(1003, alice, batchOf(0, Wire.payment(bob, UNIT)));
+    }
+}
+
+contract From47ddc915Test is FromEarlierEnds {
+    function release() internal pure override returns (string memory) {
+        return "47ddc915";
+    }
+}
+
+contract From530cbd75Test is FromEarlierEnds {
+    function release() internal pure override returns (string memory) {
+        return "530cbd75";
     }
 
     function testALongLivedDepositHasTheGreatestLifetimeFromTheMove(bool isLate) public {

@@ -6,9 +6,10 @@ import {IMint} from "../../src/interfaces/IMint.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IReader} from "../../src/interfaces/IReader.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {CapLimits, Config, InboxConfig, Roles, Terms} from "../../src/interfaces/Types.sol";
+import {CapLimits, Config, InboxConfig, Parts, Roles, Terms} from "../../src/interfaces/Types.sol";
 import {Dollar, Token} from "./Interfaces.sol";
 import {vm} from "./Vm.sol";
+import {Workshop} from "./Workshop.sol";
 
 /// @notice Deploys both ledgers' contracts in one EVM. The ledgers share a clock, and differ by chain ID.
 abstract contract Deployer {
@@ -41,6 +42,7 @@ abstract contract Deployer {
     IEscrow internal escrow;
     IMint internal mint;
     IReader internal reader;
+    Workshop internal workshop = new Workshop();
 
     function deploy(string memory name, bytes memory args) public returns (address deployed) {
         bytes memory code = vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json"));
@@ -48,9 +50,25 @@ abstract contract Deployer {
     }
 
     function deployEnd(string memory name, Config memory c) internal virtual returns (address) {
-        address[] memory helpers = new address[](2);
+        return deploy(name, deployParts(name, c));
+    }
+
+    /// @dev Deploys what the next contract needs if it is that end, and returns its arguments.
+    function deployParts(string memory name, Config memory c) internal returns (bytes memory) {
+        uint64 nonce = vm.getNonce(address(this));
+        Parts memory parts = workshop.build(name, c, helpersOf(c), upcoming(0), hasEveryPart());
+        vm.setNonceUnsafe(address(this), nonce); // In a test of gas, each call is a transaction and takes a nonce.
+        return abi.encode(c, helpersOf(c), parts);
+    }
+
+    function helpersOf(Config memory c) internal view returns (address[] memory helpers) {
+        helpers = new address[](2);
         (helpers[0], helpers[1]) = (c.inbox, address(reader));
-        return deploy(name, abi.encode(c, helpers));
+    }
+
+    /// @dev Otherwise an end has only its delivery module.
+    function hasEveryPart() internal view virtual returns (bool) {
+        return true;
     }
 
     function create(bytes memory code) internal returns (address deployed) {

@@ -2,7 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IDelivery} from "../../src/interfaces/IDelivery.sol";
-import {Position} from "../../src/interfaces/Types.sol";
+import {ONWARD_BURN, ONWARD_DEPOSIT, Position} from "../../src/interfaces/Types.sol";
 import {vm} from "./Vm.sol";
 
 struct Entry {
@@ -61,9 +61,11 @@ library Wire {
     /// @dev The entries of a `Queued` event.
     function entriesOf(bytes28 head, bytes memory items) internal pure returns (bytes memory entries) {
         entries = new bytes(uint16(uint224(head)) * ENTRY_SIZE);
+        bool hasOwners = (uint8(head[0]) == ONWARD_BURN || uint8(head[0]) == ONWARD_DEPOSIT) && bytes20(head << 8) == 0;
         for (uint256 i; i < count(entries); i++) {
             write(entries, i * ENTRY_SIZE, 26, uint208(bytes26(head)));
             write(entries, i * ENTRY_SIZE + 26, 25, read(items, i * 25, 25));
+            if (hasOwners) write(entries, i * ENTRY_SIZE + 1, 20, read(items, count(entries) * 25 + i * 29, 20));
         }
     }
 
@@ -73,6 +75,11 @@ library Wire {
             bytes memory header = part(segments, offset, 26);
             uint256 left = read(segments, offset + 26, 2);
             for (offset += 28; left > 0; left--) {
+                if (table.length != 0 && uint8(header[0]) == ONWARD_BURN) {
+                    header = bytes.concat(header[0], part(segments, offset, 20), part(header, 21, 5));
+                    (entries, offset) = (bytes.concat(entries, header, part(segments, offset + 20, 25)), offset + 45);
+                    continue;
+                }
                 bytes memory item = table.length == 0
                     ? part(segments, offset, 25)
                     : bytes.concat(part(table, read(segments, offset, 2) * 20, 20), part(segments, offset + 2, 5));
@@ -88,14 +95,22 @@ library Wire {
         pure
         returns (bytes memory segments)
     {
-        segments = new bytes(count(entries) * 53);
+        segments = new bytes(count(entries) * 73);
         (uint256 size, uint256 countAt) = (0, 0);
         for (uint256 start; start < entries.length; start += ENTRY_SIZE) {
-            if (start == 0 || read(entries, start, 26) != read(entries, start - ENTRY_SIZE, 26)) {
-                write(segments, size, 26, read(entries, start, 26));
+            bool isOnward = toVault && uint8(entries[start]) == ONWARD_BURN;
+            uint256 header = read(entries, start, 26) & ~(isOnward ? uint256(type(uint160).max) << 40 : 0);
+            if (start == 0 || header != read(segments, countAt - 26, 26)) {
+                write(segments, size, 26, header);
                 (countAt, size) = (size + 26, size + 28);
             }
             write(segments, countAt, 2, read(segments, countAt, 2) + 1);
+            if (isOnward) {
+                write(segments, size, 20, read(entries, start + 1, 20));
+                write(segments, size + 20, 25, read(entries, start + 26, 25));
+                size += 45;
+                continue;
+            }
             uint256 recipient = read(entries, start + 26, 20);
             write(segments, size, toVault ? 2 : 20, toVault ? rowOf(delivery, recipient) : recipient);
             size += toVault ? 7 : 25;

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,11 +29,12 @@ const (
 	ReferencesPart
 	SlotPart
 	CustodianPart
+	DeliveryPart // the end's module Payouts or Mints
 	EndPart
 )
 
 // AllParts lists them.
-var AllParts = []Part{AdminPart, GuardianPart, ReaderPart, SponsorPart, GovernancePart, InboxPart, ReferencesPart, SlotPart, CustodianPart, EndPart}
+var AllParts = []Part{AdminPart, GuardianPart, ReaderPart, SponsorPart, GovernancePart, InboxPart, ReferencesPart, SlotPart, CustodianPart, DeliveryPart, EndPart}
 
 // Parts lists the contracts that these settings need. A successor has a Reader and a Sponsor of its own, so that
 // their code can be compared with that of the release which deploys it.
@@ -78,7 +80,7 @@ func (l Layout) Address(part Part) common.Address {
 // the predecessor's entry. For a new bridge it has the chain and the token, which is zero for a new BackedToken.
 func (l Layout) End(before protocol.End) protocol.End {
 	end := before
-	end.Bridge, end.CreatedIn = l.Address(EndPart), nil
+	end.Bridge, end.Delivery, end.CreatedIn = l.Address(EndPart), l.Address(DeliveryPart), nil
 	end.Reader, end.Sponsor = cmp.Or(l.Address(ReaderPart), end.Reader), cmp.Or(l.Address(SponsorPart), end.Sponsor)
 	end.Governance, end.References = cmp.Or(l.Address(GovernancePart), end.Governance), cmp.Or(l.Address(ReferencesPart), end.References)
 	end.Slot = cmp.Or(l.Address(SlotPart), end.Slot)
@@ -102,6 +104,8 @@ type Creation struct {
 	Code, Arguments []byte
 	// These count the first and the last words of Arguments that Matches compares.
 	routeWords, helperWords int
+	// earlier is an end's creation without its code, as each earlier release made it.
+	earlier map[Release]Creation
 }
 
 // Matches reports whether a transaction's data is this creation, whatever the settings are. It compares the code, and the
@@ -115,6 +119,8 @@ func (c Creation) Matches(input []byte) bool {
 
 // The addresses and chain IDs come first in InboxConfig and in Config.
 const inboxRouteWords, endRouteWords = 4, 9
+
+const partsWords = 9
 
 func (c Creation) storingRoute(words int) Creation {
 	c.routeWords = words
@@ -149,17 +155,38 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creatio
 		return creation("Slot", &bindings.SlotMetaData, Slot.PackConstructor(route.Source.Inbox, s.Coordinators))
 	case CustodianPart:
 		return s.custodian(l, route)
+	case DeliveryPart:
+		side := route.Direction.Source()
+		return s.endOrModule([...]string{"Payouts", "Mints"}[side], [...]*bind.MetaData{&bindings.PayoutsMetaData, &bindings.MintsMetaData}[side], l, route)
 	default:
 		return s.end(l, route)
 	}
 }
 
 func (s Settings) end(l Addresses, route protocol.Route) Creation {
-	side, helpers := route.Direction.Source(), slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
-	contract := [...]*bind.MetaData{protocol.Ashgrove: &bindings.VaultMetaData, protocol.Brindle: &bindings.MinterMetaData}[side]
-	c := creation(side.Contract(), contract, Endpoint.PackConstructor(s.config(l, route), helpers)).storingRoute(endRouteWords)
-	c.helperWords = 2 + len(helpers) // The list has an offset and a length.
+	side, helpers := route.Direction.Source(), helpersOf(route)
+	c := s.endOrModule(side.Contract(), [...]*bind.MetaData{&bindings.VaultMetaData, &bindings.MinterMetaData}[side], l, route)
+	inputs := Endpoint.GetABI().Constructor.Inputs
+	c.earlier = map[Release]Creation{
+		Release47ddc915: {Arguments: must.Get(inputs[:2].Pack(s.config(l, route), helpers)), helperWords: 2 + len(helpers)},
+		Release530cbd75: {Arguments: must.Get(inputs[:1].Pack(s.config(l, route)))},
+	}
 	return c
+}
+
+// endOrModule gives an end and its modules the same arguments.
+//
+// The optional parts are left out, so the end refuses orders with fees, fills, rows and onward transfers, which the services
+// cannot yet read. Give them once the services can: see journal/new-ends.md.
+func (s Settings) endOrModule(name string, contract *bind.MetaData, l Addresses, route protocol.Route) Creation {
+	helpers, parts := helpersOf(route), bindings.Parts{End: route.Source.Bridge, Delivery: route.Source.Delivery}
+	c := creation(name, contract, Endpoint.PackConstructor(s.config(l, route), helpers, parts)).storingRoute(endRouteWords)
+	c.helperWords = 2 + partsWords + len(helpers) // The list's offset comes before the parts, and its length after them.
+	return c
+}
+
+func helpersOf(route protocol.Route) []common.Address {
+	return slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
 }
 
 func (s Settings) roles(l Addresses) bindings.Roles {

@@ -44,6 +44,7 @@ func ParseRevert(data []byte) (_ Revert, known bool) {
 		&bindings.VaultMetaData, &bindings.MinterMetaData, &bindings.GovernanceMetaData, &bindings.ReferencesMetaData,
 		&bindings.InboxMetaData, &bindings.EscrowMetaData, &bindings.SlotMetaData, &bindings.ExecutorMetaData, &bindings.SponsorMetaData,
 		&bindings.BackedTokenMetaData, &bindings.FiatMintMetaData, &bindings.LegacyEscrowMetaData, &bindings.DollarTokenMetaData,
+		&bindings.RowsMetaData, &bindings.ForwarderMetaData,
 	} {
 		definition, _ := contract.ParseABI()
 		if found, err := definition.ErrorByID([4]byte(data)); err == nil {

@@ -19,8 +19,11 @@ import (
 
 // Layout is where Deploy puts a deployer's contracts on one side. Nonce 0 is the dollar's. Brindle's nonces follow
 // Ashgrove's, so that no address means one thing there and another here.
+// The modules come after both, so that the others are where the files that earlier releases wrote for tests have them.
 func Layout(deployer common.Address, side protocol.Side) bridge.Layout {
-	return bridge.Layout{Deployer: deployer, Nonce: 1 + uint64(side)*uint64(len(bridge.AllParts)), Parts: bridge.AllParts}
+	parts := slices.DeleteFunc(slices.Clone(bridge.AllParts), func(part bridge.Part) bool { return part == bridge.DeliveryPart })
+	gap := slices.Repeat([]bridge.Part{-1}, len(parts))
+	return bridge.Layout{Deployer: deployer, Nonce: 1 + uint64(side)*uint64(len(parts)), Parts: slices.Concat(parts, gap, []bridge.Part{bridge.DeliveryPart})}
 }
 
 // Deployment is the file of the bridge that Deploy creates.
@@ -46,16 +49,17 @@ func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, se
 		return fmt.Errorf("create the dollar: %w", err)
 	}
 	layout := Layout(deployer, side)
-	genesis.State.SetNonce(deployer, layout.Nonce, 0)
-	for _, part := range layout.Parts {
-		creation := settings.Creation(part, layout, route)
+	for _, part := range bridge.AllParts {
+		genesis.State.SetNonce(deployer, layout.Nonce+uint64(slices.Index(layout.Parts, part)), 0)
+		creation := settings.Creation(part, layout, route).By(c.Release)
 		if c.HasPreviousEnds {
-			creation = creation.By(bridge.PreviousRelease)
+			creation = creation.By(bridge.Release530cbd75)
 		}
 		if err := apply(Creation(deployer, creation.Input())); err != nil {
 			return fmt.Errorf("the %s's constructor refused its settings: %w", creation.Name, err)
 		}
 	}
+	genesis.State.SetNonce(deployer, layout.Nonce+uint64(len(layout.Parts)), 0)
 	for _, tx := range setup {
 		if err := apply(tx); err != nil {
 			return fmt.Errorf("call %.4x on %s: %w", tx.Data, tx.To, err)

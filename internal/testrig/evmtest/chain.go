@@ -23,6 +23,8 @@ import (
 type Chain struct {
 	// HasPreviousEnds makes Deploy create the Vault or the Minter, and the Reader, of commit 530cbd75.
 	HasPreviousEnds bool
+	// Release makes Deploy create the contracts of an earlier release.
+	Release bridge.Release
 
 	EVM
 	Blocks  []Block // the canonical branch

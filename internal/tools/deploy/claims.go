@@ -79,7 +79,7 @@ func (c Contract) readClaims(ctx context.Context, at common.Hash) (claimed claim
 	claimed.settings, claimed.own, claimed.addresses = s, s.Parts(), map[bridge.Part]common.Address{
 		bridge.ReaderPart: c.local.Reader, bridge.SponsorPart: c.local.Sponsor, bridge.GovernancePart: status.Contracts.Governance,
 		bridge.InboxPart: c.local.Inbox, bridge.ReferencesPart: status.Contracts.References, bridge.SlotPart: slot,
-		bridge.CustodianPart: c.local.Custodian, bridge.EndPart: c.local.Bridge,
+		bridge.CustodianPart: c.local.Custodian, bridge.DeliveryPart: c.local.Delivery, bridge.EndPart: c.local.Bridge,
 	}
 	isAbsent := func(part bridge.Part) bool { return claimed.Address(part) == common.Address{} }
 	claimed.own = slices.DeleteFunc(claimed.own, isAbsent)

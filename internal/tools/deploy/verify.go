@@ -44,18 +44,21 @@ func At(nodes *ethrpc.Quorum, deployment protocol.Deployment, side protocol.Side
 // Release says whose code the contract is compared with.
 func (c Contract) Release() bridge.Release { return c.release }
 
-// AsDeployed returns the contract for comparison with the release that deployed it, which its Reader shows. It verifies nothing.
+// AsDeployed returns the contract for comparison with the release that deployed it. It verifies nothing. An end of an earlier
+// release has no parts, and its Reader shows which release that is.
 //
 // SECURITY: it is not for a successor, since a move to an earlier release would bring its faults back.
 func (c Contract) AsDeployed(ctx context.Context, at common.Hash) (Contract, error) {
-	previous := c
-	previous.release = bridge.PreviousRelease
-	claimed := claims{addresses: map[bridge.Part]common.Address{bridge.ReaderPart: c.local.Reader}}
-	err := previous.compare(ctx, at, claimed, c.route(), []bridge.Part{bridge.ReaderPart})
-	if errors.Is(err, ErrNotOurs) {
-		return c, nil
+	_, err := bridge.View(ctx, c.nodes, c.local.Bridge, at, bridge.Endpoint.PackParts(), bridge.Endpoint.UnpackParts)
+	if !ethrpc.IsRevert(err) {
+		return c, verdict(c.local.Bridge, err)
 	}
-	return previous, err
+	c.release = bridge.Release530cbd75
+	claimed := claims{addresses: map[bridge.Part]common.Address{bridge.ReaderPart: c.local.Reader}}
+	if err = c.compare(ctx, at, claimed, c.route(), []bridge.Part{bridge.ReaderPart}); errors.Is(err, ErrNotOurs) {
+		c.release, err = bridge.Release47ddc915, nil
+	}
+	return c, err
 }
 
 func (c Contract) bridge() bridge.Bridge { return bridge.Bridge{RPC: c.nodes, End: c.local} }
@@ -183,7 +186,7 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 		}
 	}
 	for _, part := range []bridge.Part{bridge.GovernancePart, bridge.ReferencesPart, bridge.SlotPart} {
-		if helper := claimed.Address(part); c.release != bridge.PreviousRelease && helper != (common.Address{}) && !slices.Contains(c.local.Helpers(), helper) {
+		if helper := claimed.Address(part); c.release != bridge.Release530cbd75 && helper != (common.Address{}) && !slices.Contains(c.local.Helpers(), helper) {
 			return fmt.Errorf("the %s %w: it would send money to the bridge's contract %s", c.side.Contract(), ErrNotOurs, helper)
 		}
 	}

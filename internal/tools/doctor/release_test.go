@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,25 +14,26 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// checkPrevious checks an end that was created as 530cbd75 does, whose file and constructors name no helpers.
-func checkPrevious(t *testing.T, side protocol.Side, falsify func(*protocol.Route)) (r Report, _ deploy.Contract, head common.Hash) {
+// checkPrevious checks an end that was created as an earlier release does. 530cbd75's file and constructors name no helpers.
+func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, falsify func(*protocol.Route)) (r Report, _ deploy.Contract, head common.Hash) {
 	w, file := audittest.New(t), audittest.Deployment
 	ledger, settings := w.Source(side.Outbound()), audittest.Settings(side, [3]uint32{1, 1, 1})
-	layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts()}
+	layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: slices.DeleteFunc(settings.Parts(), func(part bridge.Part) bool { return part == bridge.DeliveryPart })}
 	end, token := &file.Brindle, common.Address{}
 	if side == protocol.Ashgrove {
 		end, token = &file.Ashgrove, file.Ashgrove.Token
 	}
 	*end = layout.End(protocol.End{ChainID: end.ChainID, Token: token})
-	end.Governance, end.References, end.Slot = common.Address{}, common.Address{}, common.Address{}
+	if release == bridge.Release530cbd75 {
+		end.Governance, end.References, end.Slot = common.Address{}, common.Address{}, common.Address{}
+	}
 	for _, part := range layout.Parts {
-		route, added := file.Route(side.Outbound()), 0
+		route := file.Route(side.Outbound())
 		if part == bridge.EndPart {
 			falsify(&route)
-			added = (2 + len(route.Source.Helpers()) + len(route.Destination.Helpers())) * common.HashLength
 		}
-		input := settings.Creation(part, layout, route).By(bridge.PreviousRelease).Input()
-		w.Must(ledger.Mine(evmtest.Creation(layout.Deployer, input[:len(input)-added])))
+		input := settings.Creation(part, layout, route).By(release).Input()
+		w.Must(ledger.Mine(evmtest.Creation(layout.Deployer, input)))
 		end.CreatedIn, end.DeployedAt = append(end.CreatedIn, ledger.Tip().Number), ledger.Tip().Number
 	}
 	nodes := ethrpc.Dial(end.ChainID, ledger.Serve(t, ledger))
@@ -42,9 +44,16 @@ func checkPrevious(t *testing.T, side protocol.Side, falsify func(*protocol.Rout
 }
 
 func TestABridgeOf530cbd75IsCheckedAgainstItsOwnCode(t *testing.T) {
+	checkRelease(t, bridge.Release530cbd75)
+}
+func TestABridgeOf47ddc915IsCheckedAgainstItsOwnCode(t *testing.T) {
+	checkRelease(t, bridge.Release47ddc915)
+}
+
+func checkRelease(t *testing.T, release bridge.Release) {
 	for _, side := range protocol.Sides {
-		r, contract, head := checkPrevious(t, side, func(*protocol.Route) {})
-		expect(t, r, Fine, "530cbd75's code and constructor")
+		r, contract, head := checkPrevious(t, release, side, func(*protocol.Route) {})
+		expect(t, r, Fine, string(release)+"'s code and constructor")
 		expect(t, r, Warning, "earlier release")
 		if !r.Healthy() {
 			t.Errorf("a sound bridge gives %+v", r)
@@ -53,9 +62,9 @@ func TestABridgeOf530cbd75IsCheckedAgainstItsOwnCode(t *testing.T) {
 			t.Error("it would pass as a successor")
 		}
 
-		r, _, _ = checkPrevious(t, side, func(route *protocol.Route) { route.Destination.ChainID += 10 })
+		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Route) { route.Destination.ChainID += 10 })
 		expect(t, r, Fault, "the "+side.Contract()+" at")
-		r, _, _ = checkPrevious(t, side, func(route *protocol.Route) { route.Destination.Custodian[0]++ })
+		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Route) { route.Destination.Custodian[0]++ })
 		expect(t, r, Fault, "what created the "+side.Contract())
 	}
 }

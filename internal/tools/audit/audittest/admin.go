@@ -133,7 +133,7 @@ func (w *World) Move(sides ...protocol.Side) {
 	w.t.Helper()
 	var layouts [2]bridge.Layout
 	for _, side := range protocol.Sides {
-		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: []bridge.Part{bridge.ReaderPart, bridge.EndPart}}
+		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: []bridge.Part{bridge.ReaderPart, bridge.DeliveryPart, bridge.EndPart}}
 	}
 	w.Deployment = protocol.Deployment{Ashgrove: layouts[protocol.Ashgrove].End(w.Deployment.Ashgrove), Brindle: layouts[protocol.Brindle].End(w.Deployment.Brindle)}
 	for _, side := range protocol.Sides {

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/math"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
@@ -27,7 +28,7 @@ func NewFiat(t testing.TB, users ...common.Address) Fiat { return blank(t).deplo
 // NewPreviousFiat is NewFiat with the ends of commit 530cbd75.
 func NewPreviousFiat(t testing.TB, users ...common.Address) Fiat {
 	w := blank(t)
-	w.Ashgrove.HasPreviousEnds, w.Brindle.HasPreviousEnds = true, true
+	w.Ashgrove.Release, w.Brindle.Release = bridge.Release530cbd75, bridge.Release530cbd75
 	return w.deployFiat(users)
 }
 

@@ -2,12 +2,12 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
-import {Controls} from "./Controls.sol";
-import {IInbox} from "./interfaces/IInbox.sol";
-import {IShares} from "./interfaces/IShares.sol";
-import {Caps} from "./libraries/Caps.sol";
+import {Core} from "../Core.sol";
+import {IInbox} from "../interfaces/IInbox.sol";
+import {IShares} from "../interfaces/IShares.sol";
+import {Caps} from "../libraries/Caps.sol";
 
-abstract contract Shares is Controls, IShares {
+abstract contract Shares is Core, IShares {
     /// @dev When the lane last completed a share, and what it has spent since.
     struct Share {
         uint64 completedAt;
@@ -25,7 +25,7 @@ abstract contract Shares is Controls, IShares {
     }
 
     function _allowance() internal view returns (IInbox.Allowance memory) {
-        return inbox.allowance();
+        return INBOX.allowance();
     }
 
     /// @dev SECURITY: the inbox leaves it to the end to stay within the whole cap's room, which is lane 0's.
@@ -38,7 +38,7 @@ abstract contract Shares is Controls, IShares {
         Share storage share = _shares[lane];
         unchecked {
             if (share.completedAt != 0 && block.timestamp < share.completedAt + WINDOW) return 0;
-            return Math.saturatingSub(caps.limits.daily / SHARES_PER_CAP, share.spent) + laneLimit(lane);
+            return Math.saturatingSub(caps.limits.daily / SHARES_PER_CAP, share.spent) + _laneLimit(lane);
         }
     }
 
@@ -48,7 +48,7 @@ abstract contract Shares is Controls, IShares {
         virtual
         returns (bool completed)
     {
-        inbox.spend(daily, burst);
+        INBOX.spend(daily, burst);
         if (daily == 0) return false; // A lowered cap must not complete the share of a lane that got nothing.
         Share storage share = _shares[lane];
         uint256 spent = share.spent + daily;

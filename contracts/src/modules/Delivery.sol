@@ -2,13 +2,12 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
-import {IDelivery} from "./interfaces/IDelivery.sol";
-import {IInbox} from "./interfaces/IInbox.sol";
-import {ISlot} from "./interfaces/ISlot.sol";
-import {CHUNK_SIZE, Config, LANES, Position, Tally} from "./interfaces/Types.sol";
-import {Fold, HotLoops} from "./libraries/HotLoops.sol";
-import {SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
-import {Words} from "./libraries/Words.sol";
+import {IDelivery} from "../interfaces/IDelivery.sol";
+import {IInbox} from "../interfaces/IInbox.sol";
+import {CHUNK_SIZE, LANES, Position, Tally} from "../interfaces/Types.sol";
+import {Fold, HotLoops} from "../libraries/HotLoops.sol";
+import {SEGMENT_SIZE, Wire} from "../libraries/Wire.sol";
+import {Words} from "../libraries/Words.sol";
 import {Shares} from "./Shares.sol";
 
 // Counts stay below a checkpoint's, and values within the caps' room.
@@ -17,31 +16,31 @@ import {Shares} from "./Shares.sol";
 /// @notice A delivery first *admits* entries: it checks them against the signed hash and the caps, and moves the
 /// cursors. Only then does it *settle* them, a chunk at a time.
 /// @dev Admitting goes by spans: entries with one header, in one chunk, of which none is void unless it is alone.
-abstract contract Delivery is IDelivery, Shares {
+abstract contract Delivery is Shares {
     using Wire for uint256;
     using Wire for bytes26;
     using Words for bytes;
 
     /// @dev Admitted entries, with what `Delivered` says of them.
+    /// @param kinds A bit for each kind of entry that may be among them.
     struct Chunk {
         uint8 lane;
         Tally previous;
         uint256 voided;
+        uint256 kinds;
         bytes segments;
     }
 
     /// @dev The chunks that a delivery has admitted.
     /// @param rows The Vault's table of recipients, with what is due to each.
-    /// @param scratch Gathers one chunk's segments.
     struct Admitted {
         Chunk[] chunks;
         uint256 chunkCount;
         uint256 entries;
         uint256[] rows;
-        bytes scratch;
     }
 
-    /// @dev A place in a run: after entry `number`, at `offset`, with `left` items to go in the segment.
+    /// @dev A place in a run: after entry `number`, at `offset`, with `left` items of `size` bytes to go in the segment.
     /// @param last The last entry to admit.
     /// @param value The value that was admitted, of which `daily` spends the daily cap.
     struct Walk {
@@ -49,27 +48,31 @@ abstract contract Delivery is IDelivery, Shares {
         uint256 number;
         uint256 offset;
         uint256 left;
+        uint256 size;
         uint256 last;
         uint256 dailyRoom;
         uint256 burstRoom;
         uint256 daily;
         uint256 value;
+        uint256 kinds;
         Fold fold;
     }
 
-    ISlot public immutable slot;
+    /// @dev The bytes that an entry takes in a segment with that header.
+    function _itemSize(bytes26 header) internal pure virtual returns (uint256);
 
-    constructor(Config memory config) {
-        slot = ISlot(config.slot);
-    }
+    /// @dev The least and the most that `_itemSize` gives.
+    function _itemSizes() internal pure virtual returns (uint256 least, uint256 most);
 
-    /// @dev The bytes that an entry takes in a segment.
-    function _itemSize() internal pure virtual returns (uint256);
-
-    function _payment(uint256 item, uint256[] memory rows) internal pure virtual returns (uint256);
+    /// @dev Returns the header and the payment of the entry whose item is the first of `items`.
+    function _entry(bytes26 header, bytes calldata items, uint256[] memory rows)
+        internal
+        pure
+        virtual
+        returns (bytes26, uint256 payment);
 
     /// @dev Tells whether this end takes entries of that kind.
-    function _accepts(uint8 kind) internal pure virtual returns (bool);
+    function _accepts(uint8 kind) internal view virtual returns (bool);
 
     /// @dev Tells whether settling such an entry now would count toward the daily cap.
     function _spendsDailyCap(bytes26 header) internal view virtual returns (bool);
@@ -85,24 +88,25 @@ abstract contract Delivery is IDelivery, Shares {
     /// not revert over anything about a recipient, or one transfer could freeze its lane.
     function _settle(Chunk memory chunk, uint256[] memory rows) internal virtual returns (uint256 uncredited);
 
-    function _admit(Attestation[] calldata attestations, Run[3] calldata runs, uint256[] memory rows)
-        internal
-        returns (Admitted memory admitted)
-    {
+    function _admit(
+        IDelivery.Attestation[] calldata attestations,
+        IDelivery.Run[3] calldata runs,
+        uint256[] memory rows
+    ) internal returns (Admitted memory admitted) {
         _checkRunning();
-        if (address(slot) != address(0)) slot.checkFree(msg.sender);
+        if (address(SLOT) != address(0)) SLOT.checkFree(msg.sender);
         for (uint256 i; i < attestations.length; i++) {
-            inbox.verify(attestations[i].checkpoint, attestations[i].signatures);
+            INBOX.verify(attestations[i].checkpoint, attestations[i].signatures);
         }
 
+        (uint256 least,) = _itemSizes();
         unchecked {
             // Each lane may begin and end with a part of a chunk.
-            admitted.chunks = new Chunk[](msg.data.length / (CHUNK_SIZE * _itemSize()) + 2 * LANES);
-            admitted.scratch = Words.buffer(CHUNK_SIZE * (SEGMENT_SIZE + _itemSize()));
+            admitted.chunks = new Chunk[](msg.data.length / (CHUNK_SIZE * least) + 2 * LANES);
         }
         admitted.rows = rows;
         for (uint8 lane; lane < LANES; lane++) {
-            Run calldata run = runs[lane];
+            IDelivery.Run calldata run = runs[lane];
             if (run.segments.length != 0) {
                 _admitRun(lane, attestations[run.attestation].checkpoint[lane], run, admitted);
             }
@@ -110,12 +114,12 @@ abstract contract Delivery is IDelivery, Shares {
 
         if (admitted.entries == 0) {
             for (uint8 lane; lane < LANES; lane++) {
-                uint64 count = inbox.cursor(lane).count;
-                if (runs[lane].start > count) revert MissingEntries(lane, count);
+                uint64 count = INBOX.cursor(lane).count;
+                if (runs[lane].start > count) revert IDelivery.MissingEntries(lane, count);
             }
-            revert NothingDelivered();
+            revert IDelivery.NothingDelivered();
         }
-        if (address(slot) != address(0)) slot.take(msg.sender, admitted.entries);
+        if (address(SLOT) != address(0)) SLOT.take(msg.sender, admitted.entries);
     }
 
     function _settleAll(Admitted memory admitted, bytes32 table) internal {
@@ -123,13 +127,15 @@ abstract contract Delivery is IDelivery, Shares {
             Chunk memory chunk = admitted.chunks[i];
             uint256 uncredited = _settle(chunk, admitted.rows);
             uint64 index = chunk.previous.count / CHUNK_SIZE;
-            emit Delivered(chunk.lane, index, chunk.previous, chunk.voided, uncredited, table, chunk.segments);
+            emit IDelivery.Delivered(chunk.lane, index, chunk.previous, chunk.voided, uncredited, table, chunk.segments);
         }
     }
 
     /// @dev Checks a run against the signed position `end`, and admits as much of it as its limit and the caps allow.
-    function _admitRun(uint8 lane, Position calldata end, Run calldata run, Admitted memory admitted) private {
-        Tally memory cursor = inbox.cursor(lane);
+    function _admitRun(uint8 lane, Position calldata end, IDelivery.Run calldata run, Admitted memory admitted)
+        private
+    {
+        Tally memory cursor = INBOX.cursor(lane);
         // SECURITY: anyone can spend the caps ahead of a row of batches, and so stop one lane in the first. If the
         // later ones reverted over that lane, the others would be held up too, in every block.
         if (run.start > cursor.count || end.count <= cursor.count) return;
@@ -137,7 +143,7 @@ abstract contract Delivery is IDelivery, Shares {
         Walk memory walk;
         (walk.lane, walk.number) = (lane, run.start);
         // SECURITY: starting from the stored hash keeps an honest batch from papering over a forgery.
-        walk.fold = Fold(cursor.hash, 0, _laneLeast(lane), laneLimit(lane));
+        walk.fold = Fold(cursor.hash, 0, _laneLeast(lane), _laneLimit(lane));
         IInbox.Allowance memory caps = _allowance();
         (walk.dailyRoom, walk.burstRoom) = (_dailyRoom(lane, caps), caps.burstRoom[lane]);
         bytes calldata segments = run.segments;
@@ -148,9 +154,9 @@ abstract contract Delivery is IDelivery, Shares {
         }
         // What a cap or the limit left out must still lead to the signed hash.
         while (walk.number < end.count) _foldOnly(walk, _span(walk, segments, end.count), admitted.rows);
-        if (walk.fold.hash != end.hash) revert HashMismatch(lane);
+        if (walk.fold.hash != end.hash) revert IDelivery.HashMismatch(lane);
 
-        inbox.advance(lane, cursor);
+        INBOX.advance(lane, cursor);
         _spend(lane, caps, walk.daily, walk.value);
     }
 
@@ -161,36 +167,43 @@ abstract contract Delivery is IDelivery, Shares {
         returns (Tally memory)
     {
         unchecked {
-            uint256 voids = inbox.voids(walk.lane, cursor.count / CHUNK_SIZE) >> cursor.count % CHUNK_SIZE;
+            uint256 voids = INBOX.voids(walk.lane, cursor.count / CHUNK_SIZE) >> cursor.count % CHUNK_SIZE;
             uint256 valueBefore = walk.value;
-            admitted.scratch.clear();
-            do {
-                _admitSpan(walk, segments, voids >> (walk.number - cursor.count), admitted);
-            } while (walk.number < walk.last && walk.number % CHUNK_SIZE != 0);
+            bytes memory taken = _admitSpans(walk, segments, voids, admitted.rows);
 
             uint256 count = walk.number - cursor.count;
             if (count == 0) return cursor;
-            voids &= ~(type(uint256).max << count);
-            admitted.chunks[admitted.chunkCount++] = Chunk(walk.lane, cursor, voids, bytes.concat(admitted.scratch));
+            admitted.chunks[admitted.chunkCount++] =
+                Chunk(walk.lane, cursor, voids & Wire.ones(count), walk.kinds, taken);
             admitted.entries += count;
             uint128 value = cursor.value + uint128(walk.value - valueBefore);
             return Tally(uint64(walk.number), value, _blockNumber(), walk.fold.hash);
         }
     }
 
+    /// @dev Returns a segment for each span that it admits.
     /// @param voids The void marks from the next entry to the end of its chunk.
-    function _admitSpan(Walk memory walk, bytes calldata segments, uint256 voids, Admitted memory admitted)
+    function _admitSpans(Walk memory walk, bytes calldata segments, uint256 voids, uint256[] memory rows)
         private
         view
+        returns (bytes memory taken)
     {
         unchecked {
-            uint256 stop = voids == 0 ? walk.number | (CHUNK_SIZE - 1) : walk.number;
-            bytes calldata items = _span(walk, segments, Math.min(stop + 1, walk.last));
-            if (voids & 1 == 1) _foldOnly(walk, items, admitted.rows);
-            else items = items[:_chargeSpan(walk, items, admitted.rows)];
-            if (items.length == 0) return;
-            admitted.scratch.put(Wire.segment(walk.fold.header, items.length / _itemSize()), SEGMENT_SIZE);
-            admitted.scratch.append(items);
+            uint256 stop = Math.min((walk.number | (CHUNK_SIZE - 1)) + 1, walk.last);
+            (, uint256 capacity) = _itemSizes();
+            capacity = (stop - walk.number) * (SEGMENT_SIZE + capacity);
+            (taken, walk.kinds) = (Words.buffer(capacity), 0);
+            do {
+                uint256 first = walk.number;
+                bytes calldata items = _span(walk, segments, voids == 0 ? stop : first + 1);
+                if (voids & 1 == 1) _foldOnly(walk, items, rows);
+                else items = items.slice(0, _chargeSpan(walk, items, rows));
+                if (items.length == 0) break;
+                taken.put(Wire.segment(walk.fold.header, walk.number - first), SEGMENT_SIZE);
+                taken.append(items);
+                voids >>= 1;
+            } while (walk.number < stop && walk.number < walk.last);
+            taken.trim(capacity);
         }
     }
 
@@ -198,51 +211,61 @@ abstract contract Delivery is IDelivery, Shares {
     function _chargeSpan(Walk memory walk, bytes calldata items, uint256[] memory rows) private view returns (uint256) {
         Fold memory fold = walk.fold;
         unchecked {
-            if (!_accepts(fold.header.kind())) revert EntryDoesNotFitLane(walk.lane, uint64(walk.number + 1));
+            uint8 kind = fold.header.kind();
+            if (!_accepts(kind)) revert IDelivery.EntryDoesNotFitLane(walk.lane, uint64(walk.number + 1));
+            walk.kinds |= uint256(1) << kind;
             bool isDaily = _spendsDailyCap(fold.header);
             uint256 room = walk.burstRoom - walk.value;
-            if (isDaily) room = Math.min(room, walk.dailyRoom - walk.daily);
+            if (isDaily && walk.dailyRoom - walk.daily < room) room = walk.dailyRoom - walk.daily;
 
             (uint256 taken, uint256 left) = _charge(fold, items, room, rows);
             walk.value += room - left;
             if (isDaily) walk.daily += room - left;
             _pass(walk, taken);
-            if (taken == items.length) return taken;
-
-            uint256 amount = _payment(items.word(taken), rows).amount();
-            walk.last = walk.number;
-            if (amount < fold.least || amount > fold.most) {
-                revert EntryDoesNotFitLane(walk.lane, uint64(walk.last + 1));
-            }
+            if (taken != items.length) _stop(walk, items[taken:], rows);
             return taken;
+        }
+    }
+
+    /// @dev Stops the lane at the first of `items`, or reverts if no cap would ever let that pass.
+    function _stop(Walk memory walk, bytes calldata items, uint256[] memory rows) private pure {
+        (, uint256 payment) = _entry(walk.fold.header, items, rows);
+        walk.last = walk.number;
+        if (payment.amount() < walk.fold.least || payment.amount() > walk.fold.most) {
+            revert IDelivery.EntryDoesNotFitLane(walk.lane, uint64(walk.last + 1));
         }
     }
 
     /// @dev Returns the next items that share a header, up to entry `last`. The walk moves only past their header.
     function _span(Walk memory walk, bytes calldata segments, uint256 last) private pure returns (bytes calldata) {
         unchecked {
-            if (walk.left == 0) {
-                (walk.fold.header, walk.left) = segments.word(walk.offset).split();
-                walk.offset += SEGMENT_SIZE;
+            (uint256 offset, uint256 count) = (walk.offset, walk.left);
+            if (count == 0) {
+                bytes26 header;
+                (header, count) = segments.word(offset).split();
+                walk.offset = offset += SEGMENT_SIZE;
+                (walk.fold.header, walk.left, walk.size) = (header, count, _itemSize(header));
             }
-            uint256 end = walk.offset + Math.min(walk.left, last - walk.number) * _itemSize();
-            if (walk.left == 0 || end > segments.length) revert MalformedEntries(walk.lane);
-            return segments[walk.offset:end];
+            if (last - walk.number < count) count = last - walk.number;
+            uint256 size = count * walk.size;
+            if (size == 0 || offset + size > segments.length) revert IDelivery.MalformedEntries(walk.lane);
+            return segments.slice(offset, size);
         }
     }
 
     function _pass(Walk memory walk, uint256 size) private pure {
         unchecked {
-            uint256 count = size / _itemSize();
+            uint256 count = size / walk.size;
             (walk.number, walk.offset, walk.left) = (walk.number + count, walk.offset + size, walk.left - count);
         }
     }
 
     function _foldOnly(Walk memory walk, bytes calldata items, uint256[] memory rows) private pure {
-        (bytes32 hash, bytes26 header) = (walk.fold.hash, walk.fold.header);
+        bytes32 hash = walk.fold.hash;
         unchecked {
-            for (uint256 i; i < items.length; i += _itemSize()) {
-                hash = HotLoops.step(hash, header, _payment(items.word(i), rows));
+            for (uint256 i; i < items.length; i += walk.size) {
+                (bytes26 header, uint256 payment) = _entry(walk.fold.header, items[i:], rows);
+                hash = HotLoops.step(hash, header, payment);
             }
         }
         walk.fold.hash = hash;

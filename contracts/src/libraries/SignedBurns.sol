@@ -22,7 +22,7 @@ uint256 constant NOTE_SIZE = 29;
 ///   order  recipient (20) | amount (5) | validBefore (5) | owner (20) | number (4) | r (32) | v and s (32)
 ///   debit  owner (20) | amount (5) | zeros (3) | number (4)
 ///   note   owner (20) | number (4) | usedBefore (5)
-library BurnOrders {
+library SignedBurns {
     using Wire for uint256;
     using Words for bytes;
 

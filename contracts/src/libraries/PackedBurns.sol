@@ -1,0 +1,79 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {Refs} from "./Refs.sol";
+import {TypedData} from "./TypedData.sol";
+
+bytes32 constant BURN_ORDER_TYPE = keccak256(
+    "BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,address feeRecipient,address refundTo,bytes32 ref,uint256 validBefore,bytes32 batches)"
+);
+uint256 constant PACKED_SIZE = 86;
+
+/// @notice The packed form of a `BurnOrder`.
+///
+///   order  amount (5) | row (3) | number (4) | validBefore (5) | fee (5) | r (32) | v and s (32)
+///   debit  owner (20) | amount (5) | row (3) | number (4)
+library PackedBurns {
+    /// @dev What the orders of one call have in common, and the amounts that they may have.
+    struct Common {
+        uint256 chainId;
+        address feeRecipient;
+        bytes32 repairMark;
+        uint256 least;
+        uint256 most;
+    }
+
+    function feeOf(bytes calldata orders, uint256 index) internal pure returns (uint256 fee) {
+        assembly ("memory-safe") {
+            fee := and(shr(80, calldataload(add(orders.offset, mul(index, PACKED_SIZE)))), 0xffffffffff)
+        }
+    }
+
+    /// @dev Returns a debit for each order, or zero if it is late, is out of range, has no signer, or has a row of zero.
+    /// It reverts without a reason if a row is not in the table.
+    /// SECURITY: a signature of anything else gives an address that nobody has the key of, and so holds nothing.
+    function debits(Common memory common, bytes calldata orders, uint256[] memory recipients)
+        internal
+        view
+        returns (uint256[] memory found)
+    {
+        // The message (11 words), the digest's input (3), the input of ecrecover (4), and the range of amounts.
+        uint256[20] memory m;
+        (m[0], m[2], m[6]) = (uint256(BURN_ORDER_TYPE), common.chainId, uint160(common.feeRecipient));
+        (m[8], m[10]) = (uint256(Refs.inWindow(0)), uint256(common.repairMark));
+        (m[11], m[12]) = (0x1901, uint256(TypedData.domain(address(this))));
+        (m[18], m[19]) = (common.least, common.most - common.least);
+        found = new uint256[](orders.length / PACKED_SIZE);
+        assembly ("memory-safe") {
+            function run(p, end, out, s, rows) {
+                for {} 1 { p := add(p, PACKED_SIZE) } {
+                    if eq(p, end) { leave }
+                    // A field is copied to the end of its word, whose other bytes never change.
+                    calldatacopy(add(s, 155), p, 5)
+                    calldatacopy(add(s, 284), add(p, 8), 4)
+                    calldatacopy(add(s, 315), add(p, 12), 5)
+                    calldatacopy(add(s, 187), add(p, 17), 5)
+                    let low := shr(160, calldataload(p))
+                    let row := and(shr(32, low), 0xffffff)
+                    if iszero(lt(row, mload(rows))) { revert(0, 0) }
+                    row := shr(96, mload(add(add(rows, 32), shl(5, row))))
+                    mstore(add(s, 96), row)
+                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(s, 576))), mload(add(s, 608))))
+
+                    mstore(add(s, 416), keccak256(s, 352))
+                    mstore(add(s, 448), keccak256(add(s, 382), 66))
+                    row := calldataload(add(p, 54))
+                    mstore(add(s, 480), add(27, shr(255, row)))
+                    mstore(add(s, 512), calldataload(add(p, 22)))
+                    mstore(add(s, 544), shr(1, shl(1, row)))
+                    if iszero(staticcall(gas(), 1, add(s, 448), 128, 0, 32)) { revert(0, 0) }
+
+                    row := and(gt(gt(mload(add(s, 288)), timestamp()), isBad), shr(5, returndatasize()))
+                    out := add(out, 32)
+                    mstore(out, mul(or(shl(96, mload(0)), low), row))
+                }
+            }
+            run(orders.offset, add(orders.offset, mul(mload(found), PACKED_SIZE)), found, m, recipients)
+        }
+    }
+}
