@@ -212,6 +212,7 @@ bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new
 	mv $(BINDINGS).new $(BINDINGS)
 	go run -C lab ./gas > lab/gas/gas.json
+	go run -C lab ./gas -mix > lab/gas/mix.json
 
 check-bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new

@@ -34,9 +34,10 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
     uint256 private immutable LANE_0_LIMIT;
     uint256 private immutable LANE_1_LIMIT;
     uint256 internal immutable MAX_AMOUNT;
-    /// @dev The filters of `HotLoops.foldPayments`.
+    /// @dev Each has a bit for one of the last three bytes of every dead end, and so spares most recipients a read of storage.
     uint256 internal immutable LAST_BYTES;
     uint256 internal immutable PRIOR_BYTES;
+    uint256 private immutable THIRD_BYTES;
     /// @dev The hash of all constants and parts, by which an end knows its modules.
     bytes32 internal immutable FINGERPRINT;
 
@@ -64,7 +65,7 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
         (TOKEN, REMOTE_CHAIN_ID, FINALITY_TAG) = (CUSTODIAN.token(), config.remoteChainId, config.finalityTag);
         (LANE_0_LIMIT, LANE_1_LIMIT, MAX_AMOUNT) = (config.laneLimits[0], config.laneLimits[1], config.laneLimits[2]);
 
-        uint256[2] memory filters;
+        uint256[3] memory filters;
         bool isEnd = parts.end == address(this);
         _addDeadEnds(filters, isEnd, [address(0), parts.end, config.remote]);
         _addDeadEnds(filters, isEnd, [TOKEN, config.remoteToken, config.custodian]);
@@ -75,7 +76,7 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
         for (uint256 i; i < helpers.length; i++) {
             _addDeadEnds(filters, isEnd, [helpers[i], address(0), address(0)]);
         }
-        (LAST_BYTES, PRIOR_BYTES) = (filters[0], filters[1]);
+        (LAST_BYTES, PRIOR_BYTES, THIRD_BYTES) = (filters[0], filters[1], filters[2]);
 
         bytes memory contracts = abi.encode(INBOX, REFERENCES, CUSTODIAN, SLOT, PREDECESSOR, parts);
         FINGERPRINT = keccak256(abi.encode(contracts, REMOTE_CHAIN_ID, FINALITY_TAG, config.laneLimits, filters));
@@ -83,7 +84,8 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
 
     function _isDeadEnd(address account) internal view returns (bool) {
         uint256 bits = uint160(account);
-        return LAST_BYTES >> (bits & 255) & 1 == 1 && PRIOR_BYTES >> (bits >> 8 & 255) & 1 == 1 && _deadEnds[account];
+        return LAST_BYTES >> (bits & 255) & 1 == 1 && PRIOR_BYTES >> (bits >> 8 & 255) & 1 == 1
+            && THIRD_BYTES >> (bits >> 16 & 255) & 1 == 1 && _deadEnds[account];
     }
 
     function _useSchedule() internal override {
@@ -124,11 +126,12 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
         if (_phase != IControls.Phase.Open) revert IControls.WrongPhase(_phase);
     }
 
-    function _addDeadEnds(uint256[2] memory filters, bool isEnd, address[3] memory accounts) private {
+    function _addDeadEnds(uint256[3] memory filters, bool isEnd, address[3] memory accounts) private {
         for (uint256 i; i < accounts.length; i++) {
             uint256 bits = uint160(accounts[i]);
-            filters[0] |= uint256(1) << (bits & 255);
-            filters[1] |= uint256(1) << (bits >> 8 & 255);
+            for (uint256 j; j < filters.length; j++) {
+                filters[j] |= uint256(1) << (bits >> 8 * j & 255);
+            }
             if (isEnd) _deadEnds[accounts[i]] = true; // A module reads the end's.
         }
     }

@@ -15,8 +15,9 @@ import {Settings} from "./Settings.sol";
 abstract contract Endpoint is IEndpoint, Controls, Settings, Dispatch {
     bytes32 private constant HANDOVER_TYPE = keccak256("Handover(address successor,uint256 validBefore)");
 
-    /// @dev False if the predecessor is of a release without parts and switches.
-    bool private immutable FOLLOWS_PARTS;
+    /// @dev For asking a predecessor what the ends of 47ddc915 and before cannot answer. If a caller's gas makes such a
+    /// question fail, too little is left for what follows it.
+    uint256 private constant QUESTION_GAS = 50_000;
 
     constructor(Config memory config, address[] memory helpers, Parts memory given)
         Core(config, helpers, given)
@@ -40,9 +41,8 @@ abstract contract Endpoint is IEndpoint, Controls, Settings, Dispatch {
         for (uint8 lane; lane < LANES; lane++) {
             if (old.laneLimit(lane) != _laneLimit(lane)) revert BadLaneLimits();
         }
-        try old.parts{gas: 50_000}() returns (Parts memory oldParts) {
+        try old.parts{gas: QUESTION_GAS}() returns (Parts memory oldParts) {
             _checkKeeps(oldParts);
-            FOLLOWS_PARTS = true;
         } catch {}
     }
 
@@ -73,7 +73,7 @@ abstract contract Endpoint is IEndpoint, Controls, Settings, Dispatch {
 
         IEndpoint old = IEndpoint(PREDECESSOR);
         if (msg.sender == PREDECESSOR) {
-            if (FOLLOWS_PARTS) _continueSwitches(old);
+            _continueSwitches(old);
             _continueControls(old);
             _continueOutbox(old);
             _movedAt = block.timestamp;
@@ -99,8 +99,9 @@ abstract contract Endpoint is IEndpoint, Controls, Settings, Dispatch {
     }
 
     function _continueSwitches(IEndpoint old) private {
-        Switches memory set = old.switches();
-        _onwardOpen = set.onwardOpen;
-        if (set.depositsClosed) _intake = Intake.Closed;
+        try old.switches{gas: QUESTION_GAS}() returns (Switches memory set) {
+            _onwardOpen = set.onwardOpen;
+            if (set.depositsClosed) _intake = Intake.Closed;
+        } catch {}
     }
 }

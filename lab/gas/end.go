@@ -24,6 +24,7 @@ import (
 const (
 	ashgroveID = 1001
 	brindleID  = 1002
+	cedarID    = 1003
 	signers    = 5
 	threshold  = 3
 	// blockGas is the gas limit of Ethereum's blocks. Under Amsterdam it also limits a transaction, of whose gas
@@ -32,9 +33,10 @@ const (
 )
 
 var (
-	vaultABI  = bindings.NewVault()
-	minterABI = bindings.NewMinter()
-	tokenABI  = bindings.NewDollarToken()
+	vaultABI     = bindings.NewVault()
+	minterABI    = bindings.NewMinter()
+	tokenABI     = bindings.NewDollarToken()
+	forwarderABI = bindings.NewForwarder()
 
 	user       = evmtest.Key("user").Address()
 	issuer     = evmtest.Key("issuer").Address()
@@ -51,6 +53,9 @@ type end struct {
 	keys    []keys.Key
 	txGas   uint64
 	holders int
+	parts   bindings.Parts         // once it has moved to an end with all of them
+	link    [24]byte               // the user's last
+	numbers [protocol.Lanes]uint64 // the user's next, in a series for each lane
 	err     error
 }
 
@@ -60,6 +65,8 @@ type setting struct {
 	usdc      *thirdparty.Contracts
 	// mintsUSDC puts Circle's token on Brindle too.
 	mintsUSDC bool
+	// release deploys the bridge, unless it is empty.
+	release bridge.Release
 }
 
 func (s setting) String() string {
@@ -83,7 +90,7 @@ func settings(usdc *thirdparty.Contracts) []setting {
 // newEnd deploys the end that receives inbound, with the user as its admin.
 func (s setting) newEnd(inbound protocol.Direction) *end {
 	e := &end{Chain: evmtest.NewChain(deployment.Route(inbound).Destination.ChainID, new(time.Unix(1_800_000_000, 0))), txGas: params.MaxTxGas}
-	if s.amsterdam {
+	if e.Release = s.release; s.amsterdam {
 		e.Rules.AmsterdamTime, e.txGas = new(uint64), blockGas
 	}
 	deployment := deployment

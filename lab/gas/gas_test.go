@@ -6,7 +6,9 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -42,13 +44,42 @@ func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
 		t.Error("version1.json has other steps than are measured")
 	}
 
-	text, err := os.ReadFile("gas.json")
-	must.NoError(t, err)
 	var committed figures
-	must.NoError(t, json.Unmarshal(text, &committed))
-	if !maps.Equal(got, committed) {
+	if readJSON(t, "gas.json", &committed); !maps.Equal(got, committed) {
 		t.Errorf("gas.json is stale: run 'make bindings'\nmeasured  %+v\ncommitted %+v", got, committed)
 	}
+}
+
+func TestNoTransferIsOverThreePercentDearerThanAt47ddc915(t *testing.T) {
+	var before, now figures
+	readJSON(t, "47ddc915.json", &before)
+	readJSON(t, "gas.json", &now)
+	for key, gas := range before {
+		if now[key] == 0 || 100*now[key] > 103*gas {
+			t.Errorf("%s costs %d gas, and cost %d", key, now[key], gas)
+		}
+	}
+}
+
+func TestTheMixIsWithinItsTargetsAndCommitted(t *testing.T) {
+	t.Parallel()
+	got, err := measureMixes(thirdparty.ForTest(t))
+	must.NoError(t, err)
+	for _, row := range mixSteps {
+		if gas := got[setting{}.String()].sum(row.step); row.target != 0 && gas > row.target+row.miss {
+			t.Errorf("%s costs %d gas, and its target is %d", row.name, gas, row.target)
+		}
+	}
+	var committed map[string]figures
+	if readJSON(t, "mix.json", &committed); !maps.EqualFunc(got, committed, maps.Equal) {
+		t.Errorf("mix.json is stale: run 'make bindings'\nmeasured  %+v\ncommitted %+v", got, committed)
+	}
+}
+
+func readJSON(t *testing.T, file string, into any) {
+	text, err := os.ReadFile(file)
+	must.NoError(t, err)
+	must.NoError(t, json.Unmarshal(text, into))
 }
 
 // A delivery must carry every entry up to its checkpoint, and one that consumes only some pays for the rest again later.
@@ -98,6 +129,63 @@ func TestThePayoutGasCoversANewHolderUnderAmsterdam(t *testing.T) {
 	used := e.deliver(entries, threshold)
 	if got := e.balance(entries[0].Recipient); e.err != nil || got != entries[0].Amount || used < 500_000 {
 		t.Fatalf("the recipient holds %s after a delivery of %d gas; error: %v", got, used, e.err)
+	}
+}
+
+// A payout gas of 100,000 is ample under Osaka. Under Amsterdam it covers a new holder only with state gas.
+func TestNoChoiceOfGasTurnsAPayoutIntoADebt(t *testing.T) {
+	for _, s := range []setting{{amsterdam: true}, {amsterdam: true, usdc: thirdparty.ForTest(t)}} {
+		e := s.newEnd(protocol.Payouts)
+		e.timelocked(e.Custodian, bridge.Escrow.PackSetPayoutRules(bindings.IEscrowPayoutRules{Gas: 100_000, Probe: true}))
+		entries := e.entries(2 * protocol.Lanes)
+		refused := entries[0].Recipient
+		e.refuse(refused)
+		must.NoError(t, e.err)
+
+		// The state gas runs out at each point of the delivery in turn.
+		var reverted, delivered int
+		for stateGas := uint64(0); stateGas < 4_000_000; stateGas += 50_000 {
+			attempt := *e
+			attempt.Chain, attempt.txGas = e.Clone(new(time.Unix(1_800_000_000, 0))), params.MaxTxGas+stateGas
+			if attempt.deliver(entries, threshold); attempt.err != nil {
+				if reverted++; !strings.Contains(bridge.Explain(attempt.err).Error(), "PayoutNeedsStateGas") {
+					t.Fatalf("%s, with %d of state gas: %v", s, stateGas, bridge.Explain(attempt.err))
+				}
+				continue
+			}
+			delivered++
+			for _, entry := range entries[1:] {
+				attempt.expect(entry.Recipient, entry.Amount)
+			}
+			if attempt.err != nil {
+				t.Fatalf("%s, with %d of state gas: %v", s, stateGas, attempt.err)
+			}
+		}
+		if reverted == 0 || delivered == 0 {
+			t.Errorf("%s: %d attempts reverted and %d delivered", s, reverted, delivered)
+		}
+	}
+}
+
+func TestNoChoiceOfGasTurnsAMintIntoARefund(t *testing.T) {
+	for _, s := range []setting{{amsterdam: true}, tokenSettings(thirdparty.ForTest(t))[2]} {
+		e := s.newEnd(protocol.Deposits)
+		must.NoError(t, e.err)
+		entries, delivered := e.entries(protocol.Lanes), false
+		for gas := uint64(200_000); !delivered && gas < 4_000_000; gas += 10_000 {
+			attempt := *e
+			attempt.Chain, attempt.txGas = e.Clone(new(time.Unix(1_800_000_000, 0))), gas
+			attempt.deliver(entries, threshold)
+			if delivered = attempt.err == nil; delivered {
+				for _, entry := range entries {
+					attempt.expect(entry.Recipient, entry.Amount)
+				}
+				must.NoError(t, attempt.err)
+			}
+		}
+		if !delivered {
+			t.Errorf("%s: no delivery succeeded", s)
+		}
 	}
 }
 

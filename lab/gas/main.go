@@ -4,6 +4,9 @@
 // used before, and the depositor's allowance is unlimited. Each figure is for one transfer, and includes its share of the
 // transaction's own cost and of a delivery's three signatures. The last result is committed as gas.json.
 //
+// With -mix it prints the figures for the gateway's traffic on ends with every optional part, under both forks and with
+// both dollars. The last result is committed as mix.json.
+//
 // With -table it prints the tables in docs/gas.md, which compare the figures with their targets and with version 1's,
 // and also have Circle's USDC and Amsterdam's gas prices.
 package main
@@ -19,24 +22,31 @@ import (
 
 func main() {
 	asTable := flag.Bool("table", false, "print the tables of docs/gas.md; run it in the lab's folder")
+	mix := flag.Bool("mix", false, "print the figures of mix.json; run it in the lab's folder")
 	flag.Parse()
-	if err := run(*asTable); err != nil {
+	if err := run(*asTable, *mix); err != nil {
 		fmt.Fprintln(os.Stderr, "gas:", err)
 		os.Exit(1)
 	}
 }
 
-func run(asTable bool) error {
-	if asTable {
-		usdc, err := thirdparty.Load("..")
-		if err != nil {
-			return err
-		}
-		text, err := tables(usdc)
-		fmt.Print(text)
+func run(asTable, mix bool) error {
+	if !asTable && !mix {
+		return printJSON(setting{}.measure(true))
+	}
+	usdc, err := thirdparty.Load("..")
+	if err != nil {
 		return err
 	}
-	measured, err := setting{}.measure(true)
+	if mix {
+		return printJSON(measureMixes(usdc))
+	}
+	text, err := tables(usdc)
+	fmt.Print(text)
+	return err
+}
+
+func printJSON(measured any, err error) error {
 	if err != nil {
 		return err
 	}

@@ -112,6 +112,9 @@ func tables(usdc *thirdparty.Contracts) (string, error) {
 	for _, target := range targets {
 		p.row(target.name, commas(old.sum(target.step)), commas(now.sum(target.step)), commas(target.most))
 	}
+	if err := p.compareMixes(usdc); err != nil {
+		return "", err
+	}
 	p.compare(old, now)
 	if err = p.compareSettings(usdc); err == nil {
 		err = p.compareTokens(usdc)

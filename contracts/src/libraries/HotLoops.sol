@@ -228,24 +228,49 @@ library HotLoops {
         }
     }
 
-    /// @dev Returns the offset of the first four payments from `offset` on of which one may pass the filter of last bytes,
-    /// or else an offset that is not below their length.
-    function nextSuspects(bytes memory payments, uint256 offset, uint256 filter) internal pure returns (uint256 found) {
+    /// @dev Appends to a buffer `Lots.lessFee` of each payment that has a bit in `wanted`.
+    function appendLessFee(bytes memory to, bytes memory payments, uint256 wanted, uint256 feeBps) internal pure {
         assembly ("memory-safe") {
-            function run(p, end, bits) -> stoppedAt {
-                for {} 1 { p := add(p, 100) } {
+            function run(p, out, bits, bps) -> reached {
+                for {} 1 { p := add(p, PAYMENT_SIZE) } {
+                    if iszero(bits) {
+                        reached := out
+                        leave
+                    }
+                    let payment := mload(p)
+                    mstore(out, sub(payment, shl(56, div(mul(and(shr(56, payment), 0xffffffffff), bps), 10000))))
+                    out := add(out, mul(and(bits, 1), PAYMENT_SIZE))
+                    bits := shr(1, bits)
+                }
+            }
+            mstore(to, sub(run(add(payments, 32), add(add(to, 32), mload(to)), wanted, feeBps), add(to, 32)))
+        }
+    }
+
+    /// @dev Returns the offset of the first three payments from `offset` on of which one may pass both filters of
+    /// `foldPayments`, or else an offset that is not below their length.
+    function nextSuspects(bytes memory payments, uint256 offset, uint256 lastBytes, uint256 priorBytes)
+        internal
+        pure
+        returns (uint256 found)
+    {
+        assembly ("memory-safe") {
+            function run(p, end, last, prior) -> stoppedAt {
+                for {} 1 { p := add(p, 75) } {
                     let two := mload(p)
-                    let hits := or(shr(byte(0, two), bits), shr(byte(25, two), bits))
+                    let hits := and(shr(byte(0, two), prior), shr(byte(1, two), last))
+                    hits := or(hits, and(shr(byte(25, two), prior), shr(byte(26, two), last)))
                     two := mload(add(p, 50))
-                    hits := or(hits, or(shr(byte(0, two), bits), shr(byte(25, two), bits)))
+                    hits := or(hits, and(shr(byte(0, two), prior), shr(byte(1, two), last)))
                     if or(and(hits, 1), gt(p, end)) {
                         stoppedAt := p
                         leave
                     }
                 }
             }
-            let first := add(payments, 51)
-            found := sub(run(add(first, offset), add(first, mload(payments)), filter), first)
+            // The last two bytes of the first recipient.
+            let first := add(payments, 50)
+            found := sub(run(add(first, offset), add(first, mload(payments)), lastBytes, priorBytes), first)
         }
     }
 }

@@ -66,7 +66,8 @@ library PackedBurns {
                     mstore(add(s, 480), add(27, shr(255, row)))
                     mstore(add(s, 512), calldataload(add(p, 22)))
                     mstore(add(s, 544), shr(1, shl(1, row)))
-                    if iszero(staticcall(gas(), 1, add(s, 448), 128, 0, 32)) { revert(0, 0) }
+                    // It fails only for want of gas, and then leaves too little to go on.
+                    pop(staticcall(gas(), 1, add(s, 448), 128, 0, 32))
 
                     row := and(gt(gt(mload(add(s, 288)), timestamp()), isBad), shr(5, returndatasize()))
                     out := add(out, 32)

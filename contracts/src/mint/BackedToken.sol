@@ -4,11 +4,10 @@ pragma solidity ^0.8.30;
 import {ERC20} from "@openzeppelin/contracts/token/ERC20/ERC20.sol";
 import {ERC20Permit} from "@openzeppelin/contracts/token/ERC20/extensions/ERC20Permit.sol";
 import {IGovernance} from "../interfaces/IGovernance.sol";
-import {NOT_REDEEMED} from "../interfaces/IMint.sol";
-import {Windows} from "../libraries/Windows.sol";
 import {PAYMENT_SIZE, Wire} from "../libraries/Wire.sol";
 import {Words} from "../libraries/Words.sol";
 import {Mint} from "./Mint.sol";
+import {TokenLoops} from "./TokenLoops.sol";
 
 // No amount exceeds a balance or the supply, and those fit 96 bits.
 // forge-lint: disable-start(unsafe-typecast)
@@ -16,7 +15,6 @@ import {Mint} from "./Mint.sol";
 /// @notice The token on Brindle: an ERC-20 with permits. Only the Minter changes its supply, and nobody can freeze it.
 /// It keeps all that it knows of a holder in one slot, so a mint or a signed burn reads and writes only that.
 contract BackedToken is ERC20Permit, Mint {
-    using Windows for uint136;
     using Wire for uint256;
     using Words for bytes;
 
@@ -29,21 +27,14 @@ contract BackedToken is ERC20Permit, Mint {
     {}
 
     function mintMany(bytes calldata payments, uint256 skip) external onlyEndpoint returns (uint256 refusals) {
-        uint256 sum;
+        (uint256 count, uint256 sum) = (payments.length / PAYMENT_SIZE, 0);
         unchecked {
-            for ((uint256 offset, uint256 bit) = (0, 1); offset < payments.length; offset += PAYMENT_SIZE) {
-                if (skip & bit == 0) {
-                    uint256 payment = payments.word(offset);
-                    Account storage account = _accounts[payment.recipient()];
-                    if (account.isRefused) {
-                        refusals |= bit;
-                    } else {
-                        (account.balance, account.hasHeld) = (account.balance + uint96(payment.amount()), true);
-                        sum += payment.amount();
-                        emit Transfer(address(0), payment.recipient(), payment.amount());
-                    }
-                }
-                bit <<= 1;
+            // Each round mints up to a payment that is skipped or refused.
+            for (uint256 i; i < count; i++) {
+                uint256 end = skip >> i == 0 ? count : i;
+                while (end < count && skip >> end & 1 == 0) end++;
+                (i, sum) = TokenLoops.mint(_accounts, payments, i, end, sum);
+                if (i < end) refusals |= uint256(1) << i;
             }
         }
         _supply += uint96(sum); // This reverts if any balance above has overflowed.
@@ -54,25 +45,17 @@ contract BackedToken is ERC20Permit, Mint {
     }
 
     function redeemMany(uint256[] calldata debits) external onlyEndpoint returns (uint256[] memory usedBefore) {
-        usedBefore = new uint256[](debits.length);
-        (uint256 sum, uint256 blockNumber) = (0, _blockNumber());
-        unchecked {
-            for (uint256 i; i < debits.length; i++) {
-                uint256 debit = debits[i];
-                Account storage account = _accounts[debit.recipient()];
-                (uint96 balance, uint136 window) = (account.balance, account.window);
-                if (debit == 0 || balance < debit.amount() || window.standing(uint32(debit)) != Windows.Standing.Free) {
-                    usedBefore[i] = NOT_REDEEMED;
-                    continue;
-                }
-                usedBefore[i] = window.usedAt();
-                window = window.use(uint32(debit), blockNumber);
-                (account.balance, account.window) = (balance - uint96(debit.amount()), window);
-                sum += debit.amount();
-                emit Transfer(debit.recipient(), address(0), debit.amount());
-            }
-        }
+        uint256 sum;
+        (usedBefore, sum) = TokenLoops.redeem(_accounts, debits, _blockNumber());
         _supply -= uint96(sum);
+        // Solidity would encode the answer a word at a time.
+        assembly ("memory-safe") {
+            let answer := mload(0x40)
+            let size := shl(5, add(mload(usedBefore), 1))
+            mstore(answer, 32)
+            mcopy(add(answer, 32), usedBefore, size)
+            return(answer, add(size, 32))
+        }
     }
 
     function transferMany(address from, bytes calldata payments) external onlyEndpoint {

@@ -7,6 +7,7 @@ import {IControls} from "../interfaces/IControls.sol";
 import {IEndpoint} from "../interfaces/IEndpoint.sol";
 import {IFilling, IFills, LOT_SIZE, MAX_FILL_FEE_BPS} from "../interfaces/IFastDeposits.sol";
 import {Config, Parts} from "../interfaces/Types.sol";
+import {HotLoops} from "../libraries/HotLoops.sol";
 import {Lots} from "../libraries/Lots.sol";
 import {PAYMENT_SIZE, Wire} from "../libraries/Wire.sol";
 import {Words} from "../libraries/Words.sol";
@@ -61,13 +62,7 @@ contract Filling is IFilling, Burning, Module {
             if (rest & 1 == 1 && !_mint().refused(recipient)) revert NotRefused(recipient);
             rest >>= 1;
         }
-        unchecked {
-            uint256 feeBps = lot.offer.feeBps;
-            for ((uint256 rest, uint256 offset) = (paid, 0); rest != 0; offset += PAYMENT_SIZE) {
-                to.put(Lots.lessFee(payments.load(offset), feeBps), (rest & 1) * PAYMENT_SIZE);
-                rest >>= 1;
-            }
-        }
+        HotLoops.appendLessFee(to, payments, paid, lot.offer.feeBps);
         return true;
     }
 }

@@ -159,9 +159,9 @@ contract Mints is Burning, Expiry, Module {
         unchecked {
             place = chunk.previous.count + 1 + index - Lots.first(terms);
         }
+        uint256 unexpired = Wire.ones(count) & ~sorted.expired >> index;
         // forge-lint: disable-next-line(unsafe-typecast)
-        (address filler, uint256 taken) =
-            FILLS.take(lot, uint96((Wire.ones(count) & ~sorted.expired >> index) << place));
+        (address filler, uint256 taken) = FILLS.take(lot, uint96(unexpired << place));
         if (taken == 0) return;
 
         if (filler != sorted.filler) _repay(chunk, sorted);

@@ -52,9 +52,6 @@ func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, se
 	for _, part := range bridge.AllParts {
 		genesis.State.SetNonce(deployer, layout.Nonce+uint64(slices.Index(layout.Parts, part)), 0)
 		creation := settings.Creation(part, layout, route).By(c.Release)
-		if c.HasPreviousEnds {
-			creation = creation.By(bridge.Release530cbd75)
-		}
 		if err := apply(Creation(deployer, creation.Input())); err != nil {
 			return fmt.Errorf("the %s's constructor refused its settings: %w", creation.Name, err)
 		}

@@ -21,8 +21,6 @@ import (
 
 // Chain is a ledger on the caller's clock. It remembers every branch that it has had, so that a Node can lag.
 type Chain struct {
-	// HasPreviousEnds makes Deploy create the Vault or the Minter, and the Reader, of commit 530cbd75.
-	HasPreviousEnds bool
 	// Release makes Deploy create the contracts of an earlier release.
 	Release bridge.Release
 

@@ -67,7 +67,7 @@ func NewOld(t testing.TB, users ...common.Address) *World {
 // NewPrevious is New with the ends of commit 530cbd75.
 func NewPrevious(t testing.TB, users ...common.Address) *World {
 	w := blank(t)
-	w.Ashgrove.HasPreviousEnds, w.Brindle.HasPreviousEnds = true, true
+	w.Ashgrove.Release, w.Brindle.Release = bridge.Release530cbd75, bridge.Release530cbd75
 	return w.deploy([3]uint32{1, 1, 1}, protocol.NoTag, false, users)
 }
 
