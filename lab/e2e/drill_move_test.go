@@ -159,21 +159,21 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator, Wallets: 5})
 	for n, c := range []struct {
 		refusal string
-		parts   []bridge.Part
+		part    bridge.Part
 		alter   func(code []byte, successor protocol.Deployment) []byte
 	}{
-		{"for the addresses and chain IDs", []bridge.Part{bridge.DeliveryPart, bridge.EndPart}, func(code []byte, successor protocol.Deployment) []byte {
-			return bytes.ReplaceAll(code, successor.Ashgrove.Bridge[:], deployed.Ashgrove.Bridge[:])
+		{"for the addresses and chain IDs", bridge.EndPart, func(code []byte, successor protocol.Deployment) []byte {
+			return bytes.Replace(code, successor.Ashgrove.Bridge[:], deployed.Ashgrove.Bridge[:], 1) // Its own address is the same, and comes later.
 		}},
-		{"the Mints at", []bridge.Part{bridge.DeliveryPart}, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
-		{"the Reader at", []bridge.Part{bridge.ReaderPart}, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
+		{"the Mints at", bridge.DeliveryPart, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
+		{"the Reader at", bridge.ReaderPart, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
 		// One dead end is another address with the same last bytes, which leaves the same code.
-		{"what created", []bridge.Part{bridge.EndPart}, func(code []byte, successor protocol.Deployment) []byte {
+		{"what created", bridge.EndPart, func(code []byte, successor protocol.Deployment) []byte {
 			code[bytes.LastIndex(code, successor.Ashgrove.Sponsor[:])]++
 			return code
 		}},
 		// This constructor starts its free memory a word higher, and leaves the same code as ours.
-		{"what created", []bridge.Part{bridge.EndPart}, func(code []byte, _ protocol.Deployment) []byte {
+		{"what created", bridge.EndPart, func(code []byte, _ protocol.Deployment) []byte {
 			binary.BigEndian.PutUint16(code[1:], binary.BigEndian.Uint16(code[1:])+32)
 			return code
 		}},
@@ -186,7 +186,7 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 			settings.Inherited, settings.FeeRecipient = w.status(deployed.End(side)).Contracts, common.HexToAddress(somebody)
 			for _, part := range layout.Parts {
 				code := settings.Creation(part, layout, successor.Route(side.Outbound())).Input()
-				if side == protocol.Brindle && slices.Contains(c.parts, part) {
+				if side == protocol.Brindle && part == c.part {
 					code = c.alter(code, successor)
 				}
 				end.CreatedIn = append(end.CreatedIn, w.create(deployer, side, code))

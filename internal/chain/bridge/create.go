@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -104,8 +103,6 @@ type Creation struct {
 	Code, Arguments []byte
 	// These count the first and the last words of Arguments that Matches compares.
 	routeWords, helperWords int
-	// earlier is an end's creation without its code, as each earlier release made it.
-	earlier map[Release]Creation
 }
 
 // Matches reports whether a transaction's data is this creation, whatever the settings are. It compares the code, and the
@@ -136,7 +133,7 @@ func creation(name string, contract *bind.MetaData, arguments []byte) Creation {
 
 // Creation returns what creates one part at the route's source.
 func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creation {
-	switch part {
+	switch side := route.Direction.Source(); part {
 	case AdminPart:
 		return creation("admin's Executor", &bindings.ExecutorMetaData, Executor.PackConstructor(s.Admin))
 	case GuardianPart:
@@ -156,22 +153,10 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creatio
 	case CustodianPart:
 		return s.custodian(l, route)
 	case DeliveryPart:
-		side := route.Direction.Source()
 		return s.endOrModule([...]string{"Payouts", "Mints"}[side], [...]*bind.MetaData{&bindings.PayoutsMetaData, &bindings.MintsMetaData}[side], l, route)
 	default:
-		return s.end(l, route)
+		return s.endOrModule(side.Contract(), [...]*bind.MetaData{&bindings.VaultMetaData, &bindings.MinterMetaData}[side], l, route)
 	}
-}
-
-func (s Settings) end(l Addresses, route protocol.Route) Creation {
-	side, helpers := route.Direction.Source(), helpersOf(route)
-	c := s.endOrModule(side.Contract(), [...]*bind.MetaData{&bindings.VaultMetaData, &bindings.MinterMetaData}[side], l, route)
-	inputs := Endpoint.GetABI().Constructor.Inputs
-	c.earlier = map[Release]Creation{
-		Release47ddc915: {Arguments: must.Get(inputs[:2].Pack(s.config(l, route), helpers)), helperWords: 2 + len(helpers)},
-		Release530cbd75: {Arguments: must.Get(inputs[:1].Pack(s.config(l, route)))},
-	}
-	return c
 }
 
 // endOrModule gives an end and its modules the same arguments.
@@ -179,14 +164,11 @@ func (s Settings) end(l Addresses, route protocol.Route) Creation {
 // The optional parts are left out, so the end refuses orders with fees, fills, rows and onward transfers, which the services
 // cannot yet read. Give them once the services can: see journal/new-ends.md.
 func (s Settings) endOrModule(name string, contract *bind.MetaData, l Addresses, route protocol.Route) Creation {
-	helpers, parts := helpersOf(route), bindings.Parts{End: route.Source.Bridge, Delivery: route.Source.Delivery}
+	helpers := slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
+	parts := bindings.Parts{End: route.Source.Bridge, Delivery: route.Source.Delivery}
 	c := creation(name, contract, Endpoint.PackConstructor(s.config(l, route), helpers, parts)).storingRoute(endRouteWords)
 	c.helperWords = 2 + partsWords + len(helpers) // The list's offset comes before the parts, and its length after them.
 	return c
-}
-
-func helpersOf(route protocol.Route) []common.Address {
-	return slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
 }
 
 func (s Settings) roles(l Addresses) bindings.Roles {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,14 +24,27 @@ var earlierReleases = []Release{Release530cbd75, Release47ddc915}
 
 // By returns the creation as a release makes it.
 func (c Creation) By(release Release) Creation {
-	if earlier, found := c.earlier[release]; found {
-		c.Arguments, c.helperWords = earlier.Arguments, earlier.helperWords
-	}
 	for i := slices.Index(earlierReleases, release); i >= 0 && i < len(earlierReleases); i++ {
 		if code, err := bindings.Releases.ReadFile(string(earlierReleases[i]) + "/" + c.Name + ".hex"); err == nil {
 			c.Code = common.FromHex(string(code))
-			break
+			return c.withEarlierArguments(release)
 		}
 	}
+	return c
+}
+
+// withEarlierArguments takes the parts out of an end's arguments, and for 530cbd75 the helpers too.
+func (c Creation) withEarlierArguments(release Release) Creation {
+	if c.helperWords == 0 {
+		return c
+	}
+	configSize := len(c.Arguments) - c.helperWords*common.HashLength
+	config, helpers := c.Arguments[:configSize], c.Arguments[configSize+(1+partsWords)*common.HashLength:]
+	if release == Release530cbd75 {
+		c.Arguments, c.helperWords = config, 0
+		return c
+	}
+	offset := common.BigToHash(big.NewInt(int64(configSize + common.HashLength)))
+	c.Arguments, c.helperWords = slices.Concat(config, offset[:], helpers), c.helperWords-partsWords
 	return c
 }

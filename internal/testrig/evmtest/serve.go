@@ -227,15 +227,17 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	return nil, errors.New("the method does not exist")
 }
 
-// creationsIn answers a request for a block's whole transactions with those that create contracts, one for each sender at most.
+// creationsIn answers a request for a block's whole transactions with those that create contracts. Their senders must have made no calls there.
 func (n *Node) creationsIn(header ethrpc.Header, err error) (any, error) {
 	if err != nil {
 		return nil, err
 	}
 	var creations []any
+	earlier := map[common.Address]uint64{}
 	for _, tx := range n.At(header.Number).Txs {
 		if tx.creates {
-			nonce := n.At(header.Number - 1).State.Copy().GetNonce(tx.From)
+			nonce := n.At(header.Number - 1).State.Copy().GetNonce(tx.From) + earlier[tx.From]
+			earlier[tx.From]++
 			creations = append(creations, map[string]any{"from": tx.From, "nonce": hexutil.Uint64(nonce), "input": hexutil.Bytes(tx.Data)})
 		}
 	}

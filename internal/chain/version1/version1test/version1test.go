@@ -2,6 +2,7 @@
 package version1test
 
 import (
+	"cmp"
 	_ "embed"
 	"math/big"
 	"os"
@@ -219,13 +220,21 @@ func (w *World) Deploy() {
 		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side), w.deployments}, Parts: settings[side].Parts()}
 		*end = layouts[side].End(w.Old.End(side))
 		end.Governance = settings[side].Inherited.Governance
-		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + 1 + uint64(slices.Index(layouts[side].Parts, bridge.EndPart))
+		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + uint64(slices.Index(layouts[side].Parts, bridge.EndPart))
 	}
 	for i, end := range ends {
 		side := protocol.Side(i)
 		ledger, route := w.Source(side.Outbound()), w.Deployment.Route(side.Outbound())
 		for _, part := range layouts[side].Parts {
-			w.Must(ledger.Mine(evmtest.Creation(layouts[side].Deployer, settings[side].Creation(part, layouts[side], route).Input())))
+			tx := evmtest.Creation(layouts[side].Deployer, settings[side].Creation(part, layouts[side], route).Input())
+			// The module joins the last block, since the indexes that earlier releases wrote for tests name the later blocks.
+			if tip := ledger.Tip(); part == bridge.DeliveryPart {
+				receipt, err := ledger.Apply(tip.Header, tip.State, tx)
+				w.Must(cmp.Or(err, receipt.Err))
+				tip.Txs = append(tip.Txs, tx)
+				continue
+			}
+			w.Must(ledger.Mine(tx))
 			end.CreatedIn = append(end.CreatedIn, ledger.Tip().Number)
 		}
 	}
