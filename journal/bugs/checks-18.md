@@ -14,4 +14,4 @@ Both tests fail without the fix. `blackout` then kept 43 of 43 checks in one run
 
 **Cost.** At most one more request for each search from genesis, and under 1 MB.
 
-The judge was not changed. It counts 4 for a statement, which is too little where a rebuilt replica has to look for a block, so `blackout` can still blame a true refusal.
+The judge counted too little for such a search, until [promise-2](promise-2.md).
