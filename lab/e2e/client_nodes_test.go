@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/lab/link"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -41,7 +42,7 @@ func (w *world) listing(on protocol.Side, addresses ...string) client.File {
 	ledger := []*client.NodeConfig{protocol.Ashgrove: &file.Ashgrove, protocol.Brindle: &file.Brindle}[on]
 	ledger.URLs = nil
 	for _, address := range addresses {
-		ledger.URLs = append(ledger.URLs, "ws://"+address)
+		ledger.URLs = append(ledger.URLs, "ws://"+address+ethrpc.OneNode)
 	}
 	return file
 }
