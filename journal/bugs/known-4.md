@@ -30,7 +30,7 @@ from the old block to the newest is of one branch, but providers limit its range
 
 **Fix, for the rest.** A reader says "cannot tell" of every old block and every unknown hash, unless the URL's owner declares that it is one node, by ending it in `#one-node`.
 A fragment needs no new setting in any file or flag, is never sent, and older binaries accept it. The checks of recent blocks stay on, since a declaration can be wrong.
-Two things are still believed, and are true whichever node answers: a block that has the finality tag, and the API's 404, which rests on its index. That a node which is listed alone does not lie is a trust limit, in SECURITY.md.
+The SDK has the option `oneNode` ([known-4s](known-4s.md)). Two things are still believed, and are true whichever node answers: a block that has the finality tag, and the API's 404, which rests on its index. That a node which is listed alone does not lie is a trust limit, in SECURITY.md.
 
 **Test.** Those of the API, the audit and the tag fail without the fix, as do the SDK's scenes `payment of another branch` and `cancellation that the logs lack`.
 `TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo` was an expected failure, and `TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit` covers the unknown hash.
