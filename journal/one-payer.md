@@ -31,3 +31,10 @@ A payer now counts only for the references that it had, so next month's file nee
 | The outside story `repeats` | An instant payment with a text must be refused, and a refused key must stay so after the retention |
 | The scripts of pay-1 to pay-18, and govern-3 | An adapted copy adds `payer` and `direction` to each file before a run. In pay-15 the first payer cancels the row that it hands over |
 | The scripts of pay-2 and gate-1 | They required the instant payment with a text to succeed. The adapted copies take a refusal, and still require that the text is paid exactly once |
+
+## Runs on the real programs
+
+- The outside stories `payroll` and `repeats` passed at their first run, with 39 of 39 and 38 of 38 checks.
+- An upgrade: 47ddc915's gateway had a payroll of 30 rows whose run was killed, a refused key, an instant text that was paid and five that were queued. With the new programs, the file was refused until it named the treasury, and each row was then paid once.
+  The key stayed refused, the paid text could not be deposited, and the five failed unpaid.
+- Three sample files were saved in about 60 ways each, and no amount was misread. `75,103` before a column of notes is refused even where references count up, as it was before.
