@@ -41,6 +41,8 @@ type wiring struct {
 // wire builds each config with the plan as that member's route sees it.
 func (p *Plan) wire() *wiring {
 	members, ports := p.layOut()
+	p = p.On(0)
+	p.members = members
 	w := &wiring{configs: map[string]any{}, ports: ports, exchanges: map[string]string{}}
 	if p.Scenario.HasKMS() {
 		w.kmsPort = w.ports.take(1)

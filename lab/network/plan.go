@@ -67,6 +67,8 @@ type Plan struct {
 	APIKey       string `json:"api_key,omitempty"` // the gateway's, with every scope
 	// Accounts has the address of each key in the folder, by name.
 	Accounts map[string]common.Address `json:"accounts"`
+
+	members []Member // only in a view that is used while the layout cannot change
 }
 
 // ErrNoNetwork means that a folder holds no network.
@@ -197,6 +199,9 @@ func (p *Plan) remove(names ...string) error {
 
 // Members lists the network's processes, each with its host and ports. The company's have the last hosts to themselves.
 func (p *Plan) Members() []Member {
+	if p.members != nil {
+		return slices.Clone(p.members)
+	}
 	members, _ := p.layOut()
 	return members
 }
