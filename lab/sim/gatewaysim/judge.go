@@ -228,7 +228,7 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 func (w *world) settle() {
 	isOpen := func(k *key) bool {
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
-		return k.known != w.losses || k.mustRepeat || k.endedIn != w.losses && !isRefused || k.isInDoubt() || w.isErased(k)
+		return k.known != w.losses || k.mustRepeat || !isRefused && (k.endedIn != w.losses || k.isInDoubt() || w.isErased(k))
 	}
 	if await(patience, func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
 		return

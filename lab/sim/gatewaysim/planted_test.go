@@ -29,7 +29,7 @@ var bugs = []struct {
 	},
 	{
 		"known-1: a recovery reads only part of the chain", gatewaysim.OneLoss, "paid twice|end changed",
-		[]edit{{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", "for _, payment := range link.Payments {\nif link.Block+20 < l.at.Cut.Block { break }"}},
+		[]edit{{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", "for _, payment := range link.Payments {\nif link.Block+10 < l.at.Cut.Block { break }"}},
 	},
 	{
 		"ops-4: a cancellation leaves no trace outside the database", gatewaysim.OneLoss, "false failure|end changed",
@@ -51,7 +51,7 @@ var bugs = []struct {
 
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
-	const seeds = 200
+	const seeds = 1_000
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			if edited(t, productRoot, bug.edits); !*plant {
