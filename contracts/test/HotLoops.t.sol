@@ -61,6 +61,95 @@ contract HotLoopsTest {
         vm.assertEq(HotLoops.nextRefused(items, offset, end, rows), want);
     }
 
+    /// @dev An onward transfer is a sender and a payment.
+    function testFoldMintsAndOnward(bytes32 hash, bytes26 header, uint256 seed, bool isOnward) public view {
+        bytes memory items;
+        for (uint256 count = seed % 8; count > 0; count--) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            if (isOnward) items = abi.encodePacked(items, uint160(seed >> 50));
+            items = abi.encodePacked(items, uint160(seed), amountOf(seed));
+        }
+        Fold memory fold = Fold(hash, header, 1 << 38, 3 << 38);
+        uint256 room = (seed >> 200) % 16 << 38;
+        vm.assertEq(this.foldItems(fold, items, room, isOnward), this.plainFoldItems(fold, items, room, isOnward));
+    }
+
+    function testSumsAndFees(uint256 seed, uint8 wanted, uint16 feeBps) public pure {
+        feeBps %= 10_001;
+        (bytes memory payments, bytes memory onward, bytes memory net) = (bytes(""), bytes(""), bytes("kept"));
+        (uint256 some, uint256 inner) = (0, 0);
+        for (uint256 i; i < 8; i++) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            uint40 amount = uint40(seed >> 200);
+            payments = abi.encodePacked(payments, uint160(seed), amount);
+            onward = abi.encodePacked(onward, ~uint160(seed), uint160(seed), amount);
+            if (i >= 2 && i < 7) inner += amount;
+            if (wanted >> i & 1 == 0) continue;
+            some += amount;
+            net = abi.encodePacked(net, uint160(seed), uint40(amount - uint256(amount) * feeBps / 10_000));
+        }
+        vm.assertEq(HotLoops.sumPayments(bytes.concat(Wire.payment(address(1), 5), payments), 1, wanted), some);
+        vm.assertEq(HotLoops.sumOnward(onward, 2 * 45, 7 * 45), inner);
+
+        bytes memory buffer = Words.buffer(4 + payments.length);
+        buffer.put(uint256(bytes32("kept")), 4);
+        HotLoops.appendLessFee(buffer, payments, wanted, feeBps);
+        vm.assertEq(buffer, net);
+    }
+
+    /// @dev It may stop early, but never passes a payment that both filters have.
+    function testNextSuspects(uint256 seed, uint8 size) public pure {
+        bytes memory payments;
+        uint256 first = type(uint256).max;
+        for (uint256 i; i < size % 20; i++) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            payments = abi.encodePacked(payments, uint160(seed & 0x0303), amountOf(seed));
+            if (seed & 0x0303 == 0x0201 && first > i) first = i;
+        }
+        uint256 found = HotLoops.nextSuspects(payments, 0, 1 << 1, 1 << 2);
+        if (first != type(uint256).max) vm.assertEq(found, first / 3 * 75);
+        else vm.assertGe(found + 75, payments.length, "it stopped for nothing");
+    }
+
+    function testATrimmedBufferKeepsItsBytesAndSoDoesWhatFollows(bytes calldata data, uint8 spare, bool isLast)
+        public
+        pure
+    {
+        bytes memory buffer = Words.buffer(data.length + spare);
+        buffer.append(data.slice(0, data.length));
+        bytes memory neighbour;
+        if (!isLast) neighbour = data;
+        buffer.trim(data.length + spare);
+        bytes memory later = abi.encode(type(uint256).max, type(uint256).max);
+        vm.assertEq(abi.encode(buffer, neighbour, later.length), abi.encode(data, isLast ? data[:0] : data, 64));
+    }
+
+    function foldItems(Fold memory fold, bytes calldata items, uint256 room, bool isOnward)
+        external
+        pure
+        returns (bytes memory)
+    {
+        (uint256 taken, uint256 left) =
+            isOnward ? HotLoops.foldOnward(fold, items, room) : HotLoops.foldMints(fold, items, room);
+        return abi.encode(taken, left, fold);
+    }
+
+    function plainFoldItems(Fold memory fold, bytes calldata items, uint256 room, bool isOnward)
+        external
+        pure
+        returns (bytes memory)
+    {
+        (uint256 taken, uint256 size) = (0, isOnward ? 45 : 25);
+        for (; taken < items.length; taken += size) {
+            uint40 amount = uint40(bytes5(items[taken + size - 5:]));
+            if (amount < fold.least || amount > fold.most || amount > room) break;
+            bytes26 header = fold.header;
+            if (isOnward) header = bytes26(abi.encodePacked(header[0], bytes20(items[taken:]), bytes5(header << 168)));
+            (fold.hash, room) = (plainStep(fold.hash, header, bytes25(items[taken + size - 25:])), room - amount);
+        }
+        return abi.encode(taken, room, fold);
+    }
+
     function testWords(bytes calldata data, uint256 value, uint8 size, uint8 offset) public pure {
         size %= 33;
         offset = uint8(offset % (data.length + 1));

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/coordinator -run TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints && scripts/forge test --match-contract PreviousTest
+Test: go test ./internal/services/coordinator -run TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints && scripts/forge test --match-contract From530cbd75Test
 
 # One dollar with a long lifetime blocks every refund of its lane once an issuer stops mints
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-contract 'BacklogTest|PreviousTest' && go test ./internal/services/coordinator -run TestDepositsFromBeforeAMoveCannotHoldALaneInTurn
+Test: scripts/forge test --match-contract 'BacklogTest|From530cbd75Test' && go test ./internal/services/coordinator -run TestDepositsFromBeforeAMoveCannotHoldALaneInTurn
 
 # Several long-lived deposits from before a move could hold a lane in turn
 

@@ -43,6 +43,30 @@ func (e *end) attest(entries []protocol.Entry, segments []byte) ([]bindings.IDel
 	return []bindings.IDeliveryAttestation{attestation}, runs
 }
 
+// lotOf makes a lot of some payments from the number first on, and gives them its header. It also returns its row in a delivery's table.
+func lotOf(first uint64, payments []protocol.Entry) (_ bindings.IFillingLot, row []byte) {
+	lot := bindings.IFillingLot{Sender: holder(-1), Ref: series.Ref(first), Offer: offer, First: first, LeftOut: new(big.Int)}
+	for _, payment := range payments {
+		lot.Payments = protocol.AppendPayment(lot.Payments, payment.Recipient, payment.Amount)
+	}
+	terms := append(protocol.Entry{Kind: protocol.Deposit, Sender: lot.Sender, Detail: validBefore.Uint64()}.AppendHeader(nil), word(first)[26:]...)
+	id := crypto.Keccak256(common.LeftPadBytes(lot.Sender[:], 32), lot.Ref[:], word(uint64(offer.FeeBps)), word(offer.FillBy.Uint64()), crypto.Keccak256(lot.Payments))
+	header := crypto.Keccak256(terms, id)
+	for i := range payments {
+		payments[i].Kind, payments[i].Sender, payments[i].Detail = fastDeposit, common.Address(header), protocol.Uint40(header[common.AddressLength:])
+	}
+	return lot, append(terms, id...)
+}
+
+// onwardSegment is one segment of onward burns to one ledger.
+func onwardSegment(entries []protocol.Entry) []byte {
+	segment := binary.BigEndian.AppendUint16(protocol.Entry{Kind: onwardBurn, Detail: entries[0].Detail}.AppendHeader(nil), uint16(len(entries)))
+	for _, entry := range entries {
+		segment = protocol.AppendPayment(append(segment, entry.Sender[:]...), entry.Recipient, entry.Amount)
+	}
+	return segment
+}
+
 // priceFills has the user fill whole lots of one depositor's batch.
 func (e *end) priceFills(f figures, customers []keys.Key) {
 	t, count := newTraffic(), e.perCall(14)*lotSize
@@ -53,20 +77,13 @@ func (e *end) priceFills(f figures, customers []keys.Key) {
 		fees    protocol.Amount
 	)
 	for part := range slices.Chunk(customers[:count], lotSize) {
-		lot := bindings.IFillingLot{Sender: holder(-1), Ref: numbered(len(entries)), Offer: offer, First: e.cursors[0].Count + 1 + uint64(len(entries)), LeftOut: new(big.Int)}
-		first := len(entries)
+		var payments []protocol.Entry
 		for _, customer := range part {
-			entry := protocol.Entry{Kind: fastDeposit, Recipient: customer.Address(), Amount: t.small()}
-			entries, lot.Payments = append(entries, entry), protocol.AppendPayment(lot.Payments, entry.Recipient, entry.Amount)
-			fees += entry.Amount * protocol.Amount(offer.FeeBps) / 10_000
+			payments = append(payments, protocol.Entry{Recipient: customer.Address(), Amount: t.small()})
+			fees += payments[len(payments)-1].Amount * protocol.Amount(offer.FeeBps) / 10_000
 		}
-		terms := append(protocol.Entry{Kind: protocol.Deposit, Sender: lot.Sender, Detail: validBefore.Uint64()}.AppendHeader(nil), word(lot.First)[26:]...)
-		id := crypto.Keccak256(common.LeftPadBytes(lot.Sender[:], 32), lot.Ref[:], word(uint64(offer.FeeBps)), word(offer.FillBy.Uint64()), crypto.Keccak256(lot.Payments))
-		header := crypto.Keccak256(terms, id)
-		for i := first; i < len(entries); i++ {
-			entries[i].Sender, entries[i].Detail = common.Address(header), protocol.Uint40(header[common.AddressLength:])
-		}
-		lots, table = append(lots, lot), slices.Concat(table, terms, id)
+		lot, row := lotOf(e.cursors[0].Count+1+uint64(len(entries)), payments)
+		lots, entries, table = append(lots, lot), append(entries, payments...), append(table, row...)
 	}
 
 	before := e.balance(user)
@@ -84,13 +101,11 @@ func (e *end) priceOnward(f figures, second *end) {
 		count int
 	}{{"onward_alone", 1}, {"onward_alone", 1}, {"onward_few", 100}, {"onward", 1_500}} {
 		entries, locked := make([]protocol.Entry, batch.count), e.balance(second.Custodian)
-		segments := binary.BigEndian.AppendUint16(protocol.Entry{Kind: onwardBurn, Detail: cedarID}.AppendHeader(nil), uint16(batch.count))
 		for i := range entries {
 			entry := protocol.Entry{Kind: onwardBurn, Sender: common.Address(t.bytes(20)), Detail: cedarID, Recipient: common.Address(t.bytes(20)), Amount: t.small()}
 			entries[i], locked = entry, locked+entry.Amount
-			segments = protocol.AppendPayment(append(segments, entry.Sender[:]...), entry.Recipient, entry.Amount)
 		}
-		attestations, runs := e.attest(entries, segments)
+		attestations, runs := e.attest(entries, onwardSegment(entries))
 		gas := e.call(e.Bridge, vaultABI.PackDeliver(attestations, runs, make([]byte, common.AddressLength)))
 		gas += e.call(e.parts.Forwarder, forwarderABI.PackForward(big.NewInt(cedarID), e.heldParcels()))
 		f[batch.name] = each(gas, batch.count)

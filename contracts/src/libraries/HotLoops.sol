@@ -214,8 +214,8 @@ library HotLoops {
         }
     }
 
-    /// @dev Returns the sum of the payments that have a bit in `wanted`.
-    function sumPayments(bytes memory payments, uint256 wanted) internal pure returns (uint256 total) {
+    /// @dev Returns the sum of the payments from index `first` on that have a bit in `wanted`.
+    function sumPayments(bytes memory payments, uint256 first, uint256 wanted) internal pure returns (uint256 total) {
         assembly ("memory-safe") {
             function run(p, bits) -> sum {
                 for {} 1 { p := add(p, PAYMENT_SIZE) } {
@@ -224,7 +224,7 @@ library HotLoops {
                     bits := shr(1, bits)
                 }
             }
-            total := run(add(payments, PAYMENT_SIZE), wanted)
+            total := run(add(payments, mul(add(first, 1), PAYMENT_SIZE)), wanted)
         }
     }
 

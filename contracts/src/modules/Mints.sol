@@ -26,13 +26,14 @@ contract Mints is Burning, Expiry, Module {
     using Words for bytes;
 
     /// @dev A chunk that is being settled. Each mask has a bit for each of its payments.
-    /// @param filled The entries whose fills were taken. Of those, `due` are still to be minted to `filler`.
+    /// @param filled The entries whose fills were taken. Of those, `due` are still to be minted to `filler`, and add up to `sum`.
     struct Sorted {
         bytes payments;
         uint256 expired;
         uint256 refused;
         uint256 filled;
         uint256 due;
+        uint256 sum;
         address filler;
     }
 
@@ -165,6 +166,7 @@ contract Mints is Burning, Expiry, Module {
         if (taken == 0) return;
 
         if (filler != sorted.filler) _repay(chunk, sorted);
+        sorted.sum += HotLoops.sumPayments(sorted.payments, index, taken >> place);
         taken = taken >> place << index;
         (sorted.filler, sorted.due, sorted.filled) = (filler, sorted.due | taken, sorted.filled | taken);
     }
@@ -173,12 +175,8 @@ contract Mints is Burning, Expiry, Module {
     function _repay(Chunk memory chunk, Sorted memory sorted) private {
         if (sorted.due == 0) return;
         bytes memory parts;
-        for (
-            (uint256 sum, uint256 part) = (HotLoops.sumPayments(sorted.payments, sorted.due), 0);
-            sum != 0;
-            sum -= part
-        ) {
-            part = Math.min(sum, type(uint40).max);
+        for (uint256 part; sorted.sum != 0; sorted.sum -= part) {
+            part = Math.min(sorted.sum, type(uint40).max);
             parts = Wire.payment(sorted.filler, part).followedBy(parts);
         }
         uint64 count = chunk.previous.count;

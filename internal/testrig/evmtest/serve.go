@@ -236,7 +236,7 @@ func (n *Node) creationsIn(header ethrpc.Header, err error) (any, error) {
 	earlier := map[common.Address]uint64{}
 	for _, tx := range n.At(header.Number).Txs {
 		if tx.creates {
-			nonce := n.At(header.Number - 1).State.Copy().GetNonce(tx.From) + earlier[tx.From]
+			nonce := n.At(header.Number-1).State.Copy().GetNonce(tx.From) + earlier[tx.From]
 			earlier[tx.From]++
 			creations = append(creations, map[string]any{"from": tx.From, "nonce": hexutil.Uint64(nonce), "input": hexutil.Bytes(tx.Data)})
 		}
