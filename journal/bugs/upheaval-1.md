@@ -17,3 +17,6 @@ The SDK was asked twice about a transaction that any reader called held, and sai
 `theft` never had this, since it asks every reader about the transfers that it knows to be caught.
 
 **Fix.** From the pause until the resume, the story asks all four readers every two seconds about a transaction that one of them has called held. The judge is unchanged, and has more answers to check.
+
+**Runs.** With the fix, one run kept 31 of 31 checks and noticed 20 of 20 lies, with 314 `held` answers where there had been 64. The run that was counted above kept this check, and broke another:
+an audit took 3.1 s, while other tests had 7.9 of its 8 cores in use.
