@@ -142,7 +142,7 @@ func (b *Books) missing(ctx context.Context, s *span) (notes []string, _ error) 
 				return nil, err
 			}
 			if s.From.Before(time.Unix(int64(cut.Time), 0).Add(lossLasts)) {
-				notes = append(notes, fmt.Sprintf("This statement is incomplete, because the database lost data. "+
+				notes = append(notes, fmt.Sprintf("The database lost data, so this statement is incomplete. "+
 					"Payments that were sent in %s blocks %d to %d, or soon after, are missing unless they were requested again.", side.Title(), gap.First, gap.Last))
 			}
 		}
