@@ -61,7 +61,7 @@ type endpoint struct {
 	maxHeadAge                 time.Duration
 	cacheDir                   string
 	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
-	expired                    expiredPayments
+	expired                    atomic.Pointer[expiredUpTo]
 	lost                       memo[lostKey, Lost]
 	signedBurns                recentMemos[common.Hash, logged] // by block
 	lastStatus                 atomic.Pointer[bridge.Status]    // only for its permanent contracts

@@ -27,7 +27,6 @@ const (
 // expiredPayments keeps the final payments that searches behind windows have passed, since their numbers tend to be asked for next.
 // It also keeps how far the searches have come that were cut short.
 type expiredPayments struct {
-	once     sync.Once
 	kept     *lru.Cache[ownRef, loggedPayment]
 	searched sync.Map // a searchedBlocks, by ownRef
 }
@@ -35,27 +34,63 @@ type expiredPayments struct {
 // searchedBlocks are final blocks that do not use some number: those above after, which is one that used its window, and up to through.
 type searchedBlocks struct{ after, through uint64 }
 
-func (e *expiredPayments) cache() *lru.Cache[ownRef, loggedPayment] {
-	e.once.Do(func() { e.kept = lru.NewCache[ownRef, loggedPayment](keptExpiredPayments) })
-	return e.kept
+// expiredUpTo is what is known of one branch, as far as a block.
+type expiredUpTo struct {
+	*expiredPayments
+	last ethrpc.Header
+}
+
+// knownExpired returns what earlier searches have found on the view's branch, and the final block up to which more may be added.
+// After a reorg that is deeper than a lane waits, it starts afresh.
+func (v *view) knownExpired(ctx context.Context) (*expiredPayments, uint64, error) {
+	number, err := v.deepestFinal(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	final, err := v.header(ctx, number)
+	for err == nil {
+		known, next, stands := v.expired.Load(), &expiredUpTo{last: final}, false
+		if known != nil {
+			stands, err = v.follows(ctx, known.last)
+		}
+		switch {
+		case stands && known.last.Number >= number:
+			next = known
+		case stands:
+			next.expiredPayments = known.expiredPayments
+		default:
+			next.expiredPayments = &expiredPayments{kept: lru.NewCache[ownRef, loggedPayment](keptExpiredPayments)}
+		}
+		if err == nil && v.expired.CompareAndSwap(known, next) {
+			return next.expiredPayments, number, nil
+		}
+	}
+	return nil, 0, err
 }
 
 // lookUpBehind is lookUp for a caller that must know whether a number was paid before it expired, which only logs can show.
 func (v *view) lookUpBehind(ctx context.Context, asked []claim) ([]claim, error) {
 	found, err := v.lookUp(ctx, asked)
+	if err != nil || !slices.ContainsFunc(found, func(one claim) bool { return one.State == Expired }) {
+		return found, err
+	}
+	known, final, err := v.knownExpired(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var sought []*claim
 	for i := range found {
 		if found[i].State != Expired {
 			continue
 		}
-		if paid, isKnown := v.expired.cache().Get(found[i].ownRef); isKnown && paid.payment.Block <= v.head.Number {
+		if paid, isKnown := known.kept.Get(found[i].ownRef); isKnown {
 			found[i].State, found[i].Payment, found[i].entry = Paid, paid.payment, paid.entry
 		} else {
 			sought = append(sought, &found[i])
 		}
 	}
 	if len(sought) > 0 {
-		err = v.searchBehind(ctx, sought)
+		err = v.searchBehind(ctx, sought, known, final)
 	}
 	return found, err
 }
@@ -63,7 +98,7 @@ func (v *view) lookUpBehind(ctx context.Context, asked []claim) ([]claim, error)
 // searchBehind goes back through the uses of some windows, and marks the expired claims that it finds as paid.
 //
 // SECURITY: a claim that it leaves as it is counts as never paid. Each use names the block of the one before, and it must have seen them all.
-func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
+func (v *view) searchBehind(ctx context.Context, sought []*claim, known *expiredPayments, final uint64) error {
 	next := map[*claim]uint64{}
 	usersFrom := func(first uint64) []common.Address {
 		users := map[common.Address]bool{}
@@ -78,17 +113,13 @@ func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
 	if err != nil {
 		return err
 	}
-	final, err := v.deepestFinal(ctx)
-	if err != nil {
-		return err
-	}
 	for _, one := range sought {
 		next[one] = windows[one.owner].UsedAt.Uint64()
 	}
 	for len(sought) > 0 {
 		var last uint64
 		for _, one := range sought {
-			next[one] = v.expired.resume(one.ownRef, searchedBlocks{next[one], final})
+			next[one] = known.resume(one.ownRef, searchedBlocks{next[one], final})
 			last = max(last, next[one])
 		}
 		first := max(last, blocksPerWindowPage) - blocksPerWindowPage + 1
@@ -98,7 +129,7 @@ func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
 		}
 		for used, paid := range page.payments {
 			if _, isSought := windows[used.owner]; isSought && paid.payment != nil && paid.payment.Block <= final {
-				v.expired.cache().Add(used, paid)
+				known.kept.Add(used, paid)
 			}
 		}
 		sought = slices.DeleteFunc(sought, func(one *claim) bool {
@@ -113,7 +144,7 @@ func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
 			}
 			isDone := isPaid || next[one] == 0 || page.predates(one.ownRef)
 			if isDone {
-				v.expired.searched.Delete(one.ownRef)
+				known.searched.Delete(one.ownRef)
 			}
 			return isDone
 		})

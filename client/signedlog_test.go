@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -33,6 +34,28 @@ func TestABusySendersBatchesAreFoundWithOneReadOfEachBlock(t *testing.T) {
 		}
 		if served.Load() != int64(len(sent)) {
 			w.t.Errorf("the node served %d logs for %d batches", served.Load(), len(sent))
+		}
+	})
+}
+
+func TestAnExpiredNumberIsFoundAgainAfterTooDeepAReorgHasMovedIt(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		w.Brindle.Pass(3)
+		first := w.Brindle.Tip().Number
+		for _, number := range []uint64{1, 60, 120} {
+			must.NoError(w.t, w.SubmitBatch(w.ctx, sponsor, []Authorization{w.signBlindly(alice, NumberedBurn(creditor, dollar, transfer.WindowSeries, number))})[0].Err)
+		}
+		paidIn := func() uint64 {
+			at := must.Get(w.brindle.look(w.ctx))
+			return must.Get(at.lookUpBehind(w.ctx, []claim{claimOf(alice.Address(), Number(transfer.WindowSeries, 1))}))[0].Payment.Block
+		}
+		before, contents := paidIn(), make([][]evmtest.Tx, w.Brindle.Tip().Number-first+1)
+		for _, block := range w.Brindle.Blocks[first:] {
+			contents[0] = append(contents[0], block.Txs...)
+		}
+		w.Brindle.Rebuild(contents...)
+		if after := paidIn(); after != first || before == first {
+			w.t.Errorf("it was in block %d and has moved to block %d, and was found in block %d", before, first, after)
 		}
 	})
 }
