@@ -95,3 +95,28 @@ func TestADeniedOrderStaysWithheldThroughALoss(t *testing.T) {
 		p.Await(payments.Queued, store.Denied, denied...)
 	})
 }
+
+func TestAnEndThatWasNeverShownGivesWayToOneThatWas(t *testing.T) {
+	inWorld(t, func(w world) {
+		one := alike("one")[:1]
+		_, backup := w.backUpQueued(one)
+		db := w.OpenStore(w.T, backup)
+		db.RequireWitness()
+		must.Get(db.Cancel(w.Context(), store.IDOf(one[0].Key))) // No replica runs, so no ledger hears of it.
+		db.Close()
+
+		p := w.StartSponsor(w.T, w.TempDir(), denyAll)
+		p.Accept(one...)
+		p.Await(payments.Failed, store.Denied, one...)
+		p.Kill()
+
+		p = w.start(w.recovered(backup))
+		p.Await(payments.Failed, "reason_lost", one...)
+		time.Sleep(time.Minute)
+		for _, event := range must.Get(p.Store.Events(w.Context(), 0, 100)) {
+			if event.Payment.Status == payments.Cancelled {
+				w.Errorf("event %d says that it was cancelled", event.Number)
+			}
+		}
+	})
+}

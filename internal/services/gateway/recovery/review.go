@@ -32,6 +32,8 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			if found == store.Made {
 				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
 				return c.Store.Reopen(ctx, store.IDOf(p.IdempotencyKey))
+			} else if found == store.EndedOtherwise {
+				return c.Store.EndAsNoted(ctx, store.IDOf(p.IdempotencyKey))
 			}
 			return nil
 		}); err != nil {

@@ -191,14 +191,15 @@ type Finding int
 
 // The findings.
 const (
-	NotFound Finding = iota
-	Made             // The payment itself was made.
-	KeyUsed          // Another payment was made under its key.
-	Ended            // It failed, or was cancelled.
-	Withheld         // It is an order that was being cancelled.
-	Stopped          // It is an order that screening had denied.
-	Orphaned         // It ended on its destination, and a reorg dropped it from its source.
-	Doubtful         // It is like an orphan whose key is lost.
+	NotFound       Finding = iota
+	Made                   // The payment itself was made.
+	KeyUsed                // Another payment was made under its key.
+	Ended                  // It failed, or was cancelled.
+	EndedOtherwise         // It was cancelled, and the database has it as failed, or the reverse.
+	Withheld               // It is an order that was being cancelled.
+	Stopped                // It is an order that screening had denied.
+	Orphaned               // It ended on its destination, and a reorg dropped it from its source.
+	Doubtful               // It is like an orphan whose key is lost.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its key.
@@ -218,10 +219,16 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 			return nil, err
 		}
 		notes, err := notesOf(t, stored...)
+		if err = cmp.Or(err, t.loadSlots(seqsOf(stored)...)); err != nil {
+			return nil, err
+		}
 		findings := map[string]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
 				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasDenied: Stopped, wasCancelled: Ended, wasFailed: Ended, wasSupplanted: Ended, wasSucceededOrphan: Orphaned}[min(n.fate(p), wasSucceededOrphan)]
+				if at := t.slot(p.Seq).stage; findings[p.Key] == Ended && at.isUnpaid() && (at == cancelled) != (n.fate(p) == wasCancelled) {
+					findings[p.Key] = EndedOtherwise
+				}
 			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
 				findings[p.Key] = Made
@@ -231,7 +238,7 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 				findings[p.Key] = Doubtful
 			}
 		}
-		return findings, err
+		return findings, nil
 	})
 }
 

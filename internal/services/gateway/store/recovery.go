@@ -108,6 +108,21 @@ func (s *Store) Reopen(ctx context.Context, id ID) error {
 	})
 }
 
+// EndAsNoted gives a payment for which Findings gives EndedOtherwise the end of its note. The database's own was never shown, since
+// it has no note.
+func (s *Store) EndAsNoted(ctx context.Context, id ID) error {
+	return s.write(ctx, func(t *session) error {
+		p, _, err := t.get(id)
+		if err != nil {
+			return err
+		}
+		t.move(p.Seq, queued, 0)
+		t.isReview = true // The new event replaces the one that waits.
+		// Where the note says that it failed, judge keeps to that.
+		return t.judge([]Verdict{wasCancelled.verdict(p.Seq, timeOf(t.now))})
+	})
+}
+
 // ErrLimitsClosed leaves its request's key free, so that a lost request can be sent again tomorrow.
 var ErrLimitsClosed = fmt.Errorf("%w: the database lost data today, so the gateway cannot tell what is left of this API key's daily limit; "+
 	"repeat the request after midnight UTC, or ask the operator for `trestle gateway recover --open-limits`", payments.Unavailable)
