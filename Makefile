@@ -1,7 +1,7 @@
 # `make build`, `make demo` and `go test ./...` need Go alone. The other checks also need Node 20 and a C compiler, and
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
-.PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
+.PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
 .PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors
 .PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
@@ -79,7 +79,7 @@ test-lab: tools build
 	$(LAB_TEST) $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
 
 test-sim:
-	$(LAB_TEST) ./sim
+	$(LAB_TEST) -p 1 ./sim/...
 
 test-e2e: tools build sdk
 	$(LAB_TEST) -count 1 $(NETWORKS_AT_ONCE) -skip $(TIMED_PATTERN) ./e2e/...
@@ -128,7 +128,7 @@ REPETITIVE := TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime
 test-race-go: tools
 	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) $(PACKAGES)
 
-# The simulation is left out, because each seed runs on one goroutine.
+# The simulations are left out, because they run one goroutine at a time.
 test-race-lab: tools build
 	$(LAB_TEST) -race $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
 
@@ -136,9 +136,9 @@ test-race-lab: tools build
 test-chaos: build
 	bin/trestle-lab chaos --runs 3 --parallel $(call one_in,12) $(wildcard lab/scenarios/regressions/*.toml)
 
-# Shows that the simulation finds bugs that are planted in the services.
+# Shows that the simulations find bugs that are planted in the services.
 planted:
-	$(LAB_TEST) -count 1 -v -run TestPlantedBugsAreFound ./sim -plant
+	$(LAB_TEST) -p 1 -count 1 -v -run TestPlantedBugsAreFound ./sim/... -plant
 
 # Shows that the invariant tests find bugs that are planted in the contracts.
 planted-contracts: $(NPM)
@@ -151,6 +151,9 @@ mutate: planted-contracts
 # These are the long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
 sim: build
 	bin/trestle-lab sim --seeds 10000
+
+sim-gateway:
+	$(LAB_TEST) -timeout 0 -count 1 -v -run TestSample ./sim/gatewaysim -seeds 10000
 
 fuzz:
 	scripts/fuzz
