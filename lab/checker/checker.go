@@ -50,9 +50,11 @@ type Caps struct{ Daily, Burst, RefillSeconds int64 }
 
 // Block is one block as its ledger published it.
 type Block struct {
-	Header    *types.Header
-	Receipts  types.Receipts
-	Published time.Time
+	Header   *types.Header
+	Receipts types.Receipts
+	// Transactions, if given, tell which route a transaction that reverted was for.
+	Transactions types.Transactions
+	Published    time.Time
 	// ExecutionGas and StateGas are the two parts of its gas, which its header does not tell apart.
 	ExecutionGas, StateGas uint64
 	// Dropped lists the transactions that the reorg which made this block dropped for good.

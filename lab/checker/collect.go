@@ -57,7 +57,7 @@ func (c *Checker) observePublication(ctx context.Context, chain protocol.Side, n
 	}
 	blocks := make([]Block, len(p.Blocks))
 	for i, b := range p.Blocks {
-		blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At, ExecutionGas: b.Gas.Execution, StateGas: b.Gas.State}
+		blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Transactions: b.Transactions(), Published: p.At, ExecutionGas: b.Gas.Execution, StateGas: b.Gas.State}
 	}
 	if len(blocks) > 0 {
 		head := &blocks[len(blocks)-1]

@@ -30,10 +30,10 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 		use:       useOf(raw),
 	}}
 	in.addCounterfeits()
-	for _, receipt := range raw.Receipts {
+	for i, receipt := range raw.Receipts {
 		if receipt.Status != types.ReceiptStatusSuccessful {
 			in.reverted = append(in.reverted, reverted{receipt.TxHash, in.paused})
-			if !in.paused {
+			if !in.paused && !l.isForeign(raw.Transactions, i) {
 				in.gas.Wasted += receipt.GasUsed
 			}
 			continue

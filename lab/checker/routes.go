@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
@@ -42,6 +43,11 @@ func (in *inspection) checkCrossing(e *events, findings []finding, delivered []d
 	if isUnbalanced && (e.hasForeignLog || slices.ContainsFunc(e.moves, func(m move) bool { return in.foreign[m.from] || in.foreign[m.to] })) {
 		in.report(CrossedRoutes, "money crossed between this route's Escrow and another's", e.tx)
 	}
+}
+
+// isForeign tells whether a block's ith transaction called another route's Vault.
+func (l *blockTree) isForeign(txs types.Transactions, i int) bool {
+	return i < len(txs) && txs[i].To() != nil && l.foreign[*txs[i].To()]
 }
 
 // Drain waits until the load is all in and nothing more can be delivered on any route, or until ctx ends. Then it
