@@ -27,6 +27,16 @@ No new accounting was needed. A route's checker already requires every token tha
 
 One rule had to give. A payout that is recorded as a debt was a violation unless its recipient is blocked. An Escrow that a counterfeit has emptied may now record debts, since the shortfall is a finding of its own.
 
+## Onward transfers and fills
+
+The contracts have these, and no program uses them yet. The checker reads their three new kinds of entry as deposits and burns with one more field, and gives each delivery a payee, who may be a filler or the Forwarder.
+So every existing rule covers them, the caps and the backing included. The other way, a branch for each kind in each rule, would have touched every file.
+
+What is new is small. A fast payment is known by its lot's ID and its place there, which no reorg changes, and may go through a fill and its repayment, or a mint. An onward transfer is followed into the Forwarder by the first route's checker.
+Only the last step needs two routes: each departure must match one deposit of the second route, in the same transaction. That join covers the surviving branches only.
+
+The test takes its logs from the real contracts, so that the checker cannot merely agree with a hand-written idea of them, and then plants 15 faults by editing those logs. It is in `lab/gas`, which alone can deploy those contracts.
+
 ## A fork at a moment of the run
 
 `fork_at` counts from when every process is ready, and go-ethereum wants the time in its config at start-up.

@@ -15,6 +15,8 @@
 //
 // Each route has a Checker of its own. routes.go joins them, and broken.go says what a broken route still promises.
 //
+// lots.go and fills.go follow fast deposits. forwarder.go follows an onward transfer between its two routes, and onward.go joins its legs.
+//
 // Only collect.go touches the network.
 package checker
 
@@ -37,13 +39,15 @@ import (
 type Setup struct {
 	Contracts [2]Contracts
 	Caps      [2]Caps // of each ledger's inbox
+	ChainID   uint64  // of the destination
 
 	// Wallets are the dollars that genesis gives to accounts outside the schedule.
 	Wallets map[common.Address]uint64
 }
 
-// Contracts are one ledger's. End is the Vault or the Minter, and Custodian is the Escrow or the mint.
-type Contracts struct{ End, Inbox, Custodian, Token common.Address }
+// Contracts are one ledger's. End is the Vault or the Minter, and Custodian is the Escrow or the mint. Only Ashgrove
+// has a Forwarder, if the route takes onward transfers.
+type Contracts struct{ End, Inbox, Custodian, Token, Forwarder common.Address }
 
 // Caps limit what an inbox consumes. Amounts are in base units.
 type Caps struct{ Daily, Burst, RefillSeconds int64 }
@@ -90,6 +94,8 @@ type blockTree struct {
 	dropped   map[common.Hash]bool
 
 	counterfeits []control.Counterfeit
+	chainIDs     []uint64                // of each route's destination
+	parcels      map[common.Hash][]*held // by an ID that covers the contents, on any branch
 
 	genesis *block
 	blocks  []*block // in the order of publication, so the last is the head
@@ -115,6 +121,7 @@ func newChecker(schedule *scenario.Schedule, setup Setup, openings [2]scenario.O
 			takesOneUpdate: chain == protocol.Brindle && schedule.Scenario.Ledger(chain).TakesOneUpdate(),
 			opening:        openings[chain].Balances,
 			refusable:      map[common.Address]bool{},
+			parcels:        map[common.Hash][]*held{},
 			dropped:        map[common.Hash]bool{},
 			byHash:         map[common.Hash]*block{},
 			genesis:        &block{tally: tally{holding: int64(supply), booked: int64(supply), caps: setup.Caps[chain]}},

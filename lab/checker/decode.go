@@ -15,14 +15,15 @@ import (
 
 // The events that both ends share are decoded with the vault's binding.
 var (
-	vaultABI  = bindings.NewVault()
-	minterABI = bindings.NewMinter()
-	inboxABI  = bindings.NewInbox()
-	escrowABI = bindings.NewEscrow()
-	mintABI   = bindings.NewBackedToken()
-	tokenABI  = bindings.NewDollarToken()
+	vaultABI     = bindings.NewVault()
+	minterABI    = bindings.NewMinter()
+	inboxABI     = bindings.NewInbox()
+	escrowABI    = bindings.NewEscrow()
+	mintABI      = bindings.NewBackedToken()
+	tokenABI     = bindings.NewDollarToken()
+	forwarderABI = bindings.NewForwarder()
 
-	eventNames = namesOfEvents(vaultABI.GetABI(), minterABI.GetABI(), inboxABI.GetABI(), escrowABI.GetABI(), mintABI.GetABI(), tokenABI.GetABI())
+	eventNames = namesOfEvents(vaultABI.GetABI(), minterABI.GetABI(), inboxABI.GetABI(), escrowABI.GetABI(), mintABI.GetABI(), tokenABI.GetABI(), forwarderABI.GetABI())
 )
 
 func namesOfEvents(contracts ...abi.ABI) map[common.Hash]string {
@@ -55,6 +56,17 @@ type events struct {
 	caps          *Caps
 	booked        *int64         // by the admin
 	repaired      *[lanes]uint64 // the new cursors
+
+	lots       map[lotHeader]*lot
+	fills      []fill
+	repayments [][]place
+	payees     map[place]common.Address // the fillers that those are minted to
+
+	forwarder    common.Address
+	parcels      [][]*held
+	parcelMoves  []parcelMove
+	notForwarded map[place]bool
+
 	// objections say where the logs contradict their format, or one another.
 	objections []string
 }
@@ -67,10 +79,11 @@ func (l *blockTree) decode(receipt *types.Receipt) (*events, error) {
 	e := &events{
 		tx: new(receipt.TxHash), atVault: l.chain == protocol.Ashgrove, treasury: l.treasury,
 		tables: map[common.Hash][]byte{}, outcomes: map[place]outcome{}, parked: map[place]debt{},
+		lots: map[lotHeader]*lot{}, payees: map[place]common.Address{}, forwarder: l.contracts.Forwarder, notForwarded: map[place]bool{},
 	}
 	// Brindle's token is its custodian too.
-	contracts := [...]common.Address{l.contracts.Token, l.contracts.End, l.contracts.Custodian, l.contracts.Inbox}
-	decoders := [...]func(string, *types.Log) error{e.addTokenEvent, e.addEndEvent, e.addCustodianEvent, e.addInboxEvent}
+	contracts := [...]common.Address{l.contracts.Token, l.contracts.End, l.contracts.Custodian, l.contracts.Inbox, l.contracts.Forwarder}
+	decoders := [...]func(string, *types.Log) error{e.addTokenEvent, e.addEndEvent, e.addCustodianEvent, e.addInboxEvent, e.addForwarderEvent}
 	for _, log := range receipt.Logs {
 		e.hasForeignLog = e.hasForeignLog || l.foreign[log.Address]
 		for i, contract := range contracts {
@@ -118,6 +131,16 @@ func (e *events) addEndEvent(name string, log *types.Log) error {
 		return with(log, vaultABI.UnpackDeliveredEvent, e.addDelivered)
 	case "Skipped":
 		return with(log, minterABI.UnpackSkippedEvent, func(s *bindings.MinterSkipped) { e.outcomes[place{int(s.Lane), s.Number}] = skipped })
+	case "Offered":
+		return with(log, vaultABI.UnpackOfferedEvent, func(o *bindings.VaultOffered) { e.addLot(o.Terms, o.Lot, o.Offer.FeeBps) })
+	case "LotsGiven":
+		return with(log, minterABI.UnpackLotsGivenEvent, e.addLotsGiven)
+	case "Filled":
+		return with(log, minterABI.UnpackFilledEvent, e.addFilled)
+	case "Repaid":
+		return with(log, minterABI.UnpackRepaidEvent, e.addRepaid)
+	case "NotForwarded":
+		return with(log, vaultABI.UnpackNotForwardedEvent, e.addNotForwarded)
 	case "Paused", "Resumed":
 		e.paused = new(name == "Paused")
 	}

@@ -2,6 +2,8 @@ package checker
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -30,6 +32,7 @@ func (r *verdict) checkExpectations(expect scenario.Expect, unended []*transfer)
 	checkLimit("accept_max", expect.AcceptMax, r.Payments.AcceptMax)
 	checkLimit("to_block_p99", expect.ToBlockP99, r.Payments.ToBlockP99)
 	checkLimit("webhook_p99", expect.WebhookP99, r.Payments.WebhookP99)
+	checkLimit("fast_p99", expect.FastP99, r.Fast.P99)
 	checkLimit("instant_p99", expect.InstantP99, r.Payments.InstantP99)
 	checkLimit("worst_minute_p99 of mints", expect.WorstMinuteP99, r.Mint.WorstMinuteP99)
 	checkLimit("worst_minute_p99 of releases", expect.WorstMinuteP99, r.Release.WorstMinuteP99)
@@ -41,6 +44,18 @@ func (r *verdict) checkExpectations(expect scenario.Expect, unended []*transfer)
 	checkLimit("redelivery_p99 of releases", expect.RedeliveryP99, r.Release.Redelivery.P99)
 	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)
 	checkLimit("cleared_by of releases", expect.ClearedBy, r.Release.ClearedAt)
+}
+
+func (r *verdict) checkFillers(expect scenario.Expect, settings scenario.Fillers) {
+	for _, name := range slices.Sorted(maps.Keys(r.fillers)) {
+		filler := r.fillers[name]
+		if expect.FillerLoss != nil && filler.Lost > float64(*expect.FillerLoss) {
+			r.violations.addApart(Unexpected, fmt.Sprintf("filler_loss of %s is %g, and the limit is %d", name, filler.Lost, *expect.FillerLoss))
+		}
+		if settings.MaxAtRisk > 0 && filler.MostAtRisk > float64(settings.MaxAtRisk) {
+			r.violations.addApart(BadFill, fmt.Sprintf("%s had %g at risk, and max_at_risk is %d", name, filler.MostAtRisk, settings.MaxAtRisk))
+		}
+	}
 }
 
 func (r *verdict) checkPauses(expect scenario.Expect, route *scenario.Scenario) {

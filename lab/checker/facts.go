@@ -20,6 +20,10 @@ const (
 	deposit kind = iota + 1
 	burn
 	refund
+	// These three are read as deposits and burns that have a lot, or that go onward.
+	fastDeposit
+	onwardBurn
+	onwardDeposit
 )
 
 // instant is the kind of a payment from the float, which is no entry.
@@ -43,7 +47,8 @@ type place struct {
 
 func (p place) String() string { return fmt.Sprintf("%d/%d", p.lane, p.number) }
 
-// terms is who pays whom how much: the part of an entry that no reorg changes. A burn has no sender.
+// terms is who pays whom how much: the part of an entry that no reorg changes. A burn has no sender, and the
+// sender of an onward transfer is its refund address.
 type terms struct {
 	kind              kind
 	sender, recipient common.Address
@@ -58,12 +63,20 @@ func (t terms) String() string {
 type entry struct {
 	place
 	terms
-	detail uint64         // a deposit's deadline, or the number of the deposit that a refund is for
+	detail uint64         // a deposit's deadline, the number of the deposit that a refund is for, or an onward burn's last chain ID
 	owner  common.Address // whose money an outbox says that it took; an inbox is not told
 	tx     *common.Hash   // the transaction that queued or consumed it
+
+	isOnward bool
+	lot      *lot // of a fast deposit
 }
 
-func (e *entry) sameAs(other *entry) bool { return e.terms == other.terms && e.detail == other.detail }
+func (e *entry) sameAs(other *entry) bool {
+	if e.lot != nil && other.lot != nil {
+		return e.lot.header == other.lot.header && e.recipient == other.recipient && e.amount == other.amount
+	}
+	return e.terms == other.terms && e.detail == other.detail && e.isOnward == other.isOnward && e.lot == other.lot
+}
 
 func (e *entry) isFlood() bool { return e.kind != refund && e.owner == scenario.Flooder }
 
@@ -88,6 +101,17 @@ func (o outcome) String() string {
 type delivery struct {
 	entry
 	outcome outcome
+	// payee gets the money: the recipient, or else a filler, the Forwarder or a refund address.
+	payee    common.Address
+	isRepaid bool // to a filler
+}
+
+// filler is the one that was repaid, or zero.
+func (d *delivery) filler() common.Address {
+	if !d.isRepaid {
+		return common.Address{}
+	}
+	return d.payee
 }
 
 // move is one Transfer event of a token. The zero address stands for minting and burning.
@@ -122,6 +146,8 @@ type tally struct {
 	flooded     int     // transfers that floods have queued
 	burstSpent  float64 // what is missing from the burst bucket
 	gas         Gas
+	// waiting counts the onward transfers in the Forwarder, by the route that they are for.
+	waiting [scenario.MaxDestinations + 2]int32
 }
 
 // block is all that the checker keeps of a block. It never changes once inspected.
@@ -136,14 +162,16 @@ type block struct {
 
 	isCounterfeit bool
 
-	queued    []entry
-	delivered []delivery
-	payments  []payment
-	gaps      []gap
-	moves     []move
-	debts     []debt
-	reverted  []reverted
-	findings  []finding
+	queued     []entry
+	delivered  []delivery
+	payments   []payment
+	fillings   []filling
+	departures []departure
+	gaps       []gap
+	moves      []move
+	debts      []debt
+	reverted   []reverted
+	findings   []finding
 }
 
 // dollars writes base units as whole units.

@@ -45,6 +45,9 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 		in.gas.count(e, receipt.GasUsed)
 		findings, delivered := len(in.findings), len(in.delivered)
 		in.transaction(e)
+		if len(e.fills) > 0 {
+			in.fillings = append(in.fillings, filling{e.tx, receipt.GasUsed, e.fills, e.moves})
+		}
 		in.checkCrossing(e, in.findings[findings:], in.delivered[delivered:])
 	}
 	in.checkCaps()
@@ -84,7 +87,7 @@ func (in *inspection) transaction(e *events) {
 	}
 	in.administer(e)
 	paidDebts := slices.DeleteFunc(slices.Clone(e.debts), func(d debt) bool { return d.change != paid })
-	if in.paused && len(e.queued)+len(e.delivered)+len(e.payments)+len(paidDebts) > 0 {
+	if in.paused && len(e.queued)+len(e.delivered)+len(e.payments)+len(e.fills)+len(paidDebts) > 0 {
 		in.report(BrokenRule, "money moved while the bridge was paused", e.tx)
 	}
 
@@ -97,9 +100,15 @@ func (in *inspection) transaction(e *events) {
 	if in.chain == protocol.Ashgrove {
 		in.splitPayouts(e, unclaimed)
 	}
+	in.splitRepayments(e, unclaimed)
 	in.addPayments(e, unclaimed)
 	refunds := in.addQueued(e)
+	before := len(in.delivered)
 	in.addDelivered(e, unclaimed, refunds)
+	if in.chain == protocol.Ashgrove {
+		in.holdParcels(e, in.delivered[before:])
+		in.sendParcels(e, unclaimed)
+	}
 	for _, d := range e.debts {
 		in.debts, in.owed = append(in.debts, d), in.owed+d.owed()
 	}
@@ -124,8 +133,8 @@ func (in *inspection) splitPayouts(e *events, unclaimed multiset[move]) {
 	parts, sums := map[common.Address][]move{}, map[common.Address]int64{}
 	for _, d := range e.delivered {
 		if d.outcome == credited {
-			parts[d.recipient] = append(parts[d.recipient], move{in.reserve(), d.recipient, d.amount})
-			sums[d.recipient] += d.amount
+			parts[d.payee] = append(parts[d.payee], move{in.reserve(), d.payee, d.amount})
+			sums[d.payee] += d.amount
 		}
 	}
 	for recipient, sum := range sums {
@@ -234,15 +243,15 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 		} else if expired && d.outcome != voided {
 			in.report(BrokenRule, fmt.Sprintf("a %s was %s after its deadline", d.terms, d.outcome), e.tx)
 		}
-		if (d.outcome == skipped || d.outcome == parked && unpaid <= in.holding) && !expired && !in.refusable[d.recipient] {
+		if (d.outcome == skipped || d.outcome == parked && unpaid <= in.holding) && !expired && !in.refusable[d.payee] {
 			in.report(BrokenRule, fmt.Sprintf("a %s was %s, though nothing refuses that recipient", d.terms, d.outcome), e.tx)
 		}
 		switch {
-		case d.outcome == credited && !unclaimed.take(move{in.reserve(), d.recipient, d.amount}):
+		case d.outcome == credited && !unclaimed.take(move{in.reserve(), d.payee, d.amount}):
 			d.outcome = lost
 		case d.outcome == skipped && !refunds.take(refundOrder{d.place, d.sender, d.amount}):
 			d.outcome = lost
-		case d.outcome == parked && (e.parked[d.place].creditor != d.recipient || e.parked[d.place].amount != d.amount):
+		case d.outcome == parked && (e.parked[d.place].creditor != d.payee || e.parked[d.place].amount != d.amount):
 			d.outcome = lost
 		case d.outcome == credited:
 			in.booked -= in.inward(d.amount)

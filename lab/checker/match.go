@@ -44,6 +44,9 @@ func (r *replay) deliver(s *side, b *block, d *delivery) *credit {
 		return nil
 	}
 
+	if d.lot != nil && t != nil {
+		r.mintFast(s, b, d)
+	}
 	c := &credit{delivery: d, in: b}
 	s.credits = append(s.credits, c)
 	if t == nil {
@@ -106,7 +109,7 @@ func (r *replay) excuse(s *side, b *block, t *transfer) {
 		return
 	}
 	if !t.genuine() {
-		c := &credit{delivery: &delivery{*t.entry, voided}, in: b}
+		c := &credit{delivery: &delivery{entry: *t.entry, outcome: voided}, in: b}
 		s.credits = append(s.credits, c)
 		r.attach(t, c)
 		return

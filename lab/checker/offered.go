@@ -43,6 +43,7 @@ type Counts struct {
 type offer struct {
 	*replay
 	*side
+	played    *scenario.Scenario
 	start     time.Time
 	blockTime time.Duration
 	disturbed bool                 // the scenario stops the ledger or its validators
@@ -55,7 +56,7 @@ type offer struct {
 
 func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Record, requests *cashier) Counts {
 	o := offer{
-		replay: r, side: s, start: sent.Start,
+		replay: r, side: s, played: schedule.Scenario, start: sent.Start,
 		blockTime: schedule.Scenario.Ledger(s.chain).BlockTime.Duration,
 		disturbed: disturbs(schedule.Scenario, s.chain),
 		reverts:   map[common.Hash]bool{},
@@ -109,8 +110,10 @@ func (o *offer) timeSending(sent *record.Sent) {
 // followRequest counts a request that the cashier has judged. Its wait for a block is the gateway's, and not the ledger's.
 func (o *offer) followRequest(f fate) {
 	o.timeSending(f.Sent)
+	o.timeFast(f.Transfer, f.transfer, f.Exchange.Refusal != 0)
 	switch {
 	case f.transfer != nil:
+		o.checkForm(f.Sent, f.transfer)
 		f.transfer.submitted = o.start.Add(f.At)
 		o.waiting = append(o.waiting, Seconds(f.first.published.Sub(f.transfer.submitted).Seconds()))
 		o.count(f.transfer)
@@ -133,9 +136,12 @@ func (o *offer) follow(sent *record.Sent) {
 			waitingSince = t.orphaned.published
 		}
 	}
-	switch whilePaused, reverted := o.reverts[sent.Tx]; {
+	whilePaused, reverted := o.reverts[sent.Tx]
+	o.timeFast(sent.Transfer, t, o.dropped[sent.Tx] || whilePaused)
+	switch {
 	case t != nil && t.queuedIn != nil:
 		o.checkTerms(sent, t)
+		o.checkForm(sent, t)
 		o.count(t)
 	case o.dropped[sent.Tx]:
 		o.counts.Dropped++
@@ -152,6 +158,22 @@ func (o *offer) checkTerms(sent *record.Sent, t *transfer) {
 	if asked := (terms{t.entry.kind, t.entry.sender, sent.To, int64(sent.Amount)}); asked != t.entry.terms || sent.From != t.entry.owner {
 		o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued as a %s from %s", asked, t.entry.terms, t.entry.owner), &sent.Tx)
 	}
+}
+
+// checkForm holds a transfer to the fee that its user offered, and to the last ledger that its user named.
+func (o *offer) checkForm(sent *record.Sent, t *transfer) {
+	e, wrong := t.entry, ""
+	switch {
+	case sent.IsFast != (e.lot != nil) || sent.IsFast && o.fast[e.lotPlace()].fee > int64(o.played.Fillers.Fee(sent.Amount)):
+		wrong = "another offer to fillers"
+	case sent.IsOnward != e.isOnward || sent.IsOnward && o.routeOf(e.detail) != int(sent.OnwardTo):
+		wrong = "another last ledger"
+	case sent.IsOnward && e.sender != sent.From:
+		wrong = "another refund address"
+	default:
+		return
+	}
+	o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued with %s than its user gave", e.terms, wrong), e.tx)
 }
 
 func (o *offer) count(t *transfer) {

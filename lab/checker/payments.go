@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -60,10 +59,8 @@ type cashier struct {
 }
 
 func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
-	expect, isOwn := schedule.Scenario.Expectations()
-	mustDrain := *cmp.Or(expect.Drained, new(!isOwn))
 	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent), toBlockByAccount: map[int][]Seconds{}}
-	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || !mustDrain
+	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || mayWait(schedule.Scenario)
 	for _, transfers := range schedule.Transfers {
 		for _, t := range transfers {
 			if t.ViaGateway {

@@ -68,7 +68,7 @@ func (c *Checker) isQuiet(pending Pending) bool {
 	progress := c.progress()
 	// A pause that the scenario expects may come after the last delivery.
 	expect, _ := c.schedule.Scenario.Expectations()
-	done := progress.Paused() || (progress.Ended() && (expect.Paused == nil || !*expect.Paused))
+	done := progress.Paused() || (progress.Ended() && !c.awaitsForwarding() && (expect.Paused == nil || !*expect.Paused))
 	for _, l := range c.ledgers {
 		count, head := pending(l.chain)
 		done = done && count == 0 && head == l.head().hash

@@ -85,8 +85,10 @@ type side struct {
 	unmatched map[terms][]*credit
 	balances  map[common.Address]int64 // less the opening
 	lines     map[common.Address]line
-	highest   uint64   // of all its blocks so far
-	surviving []*block // by number; filled once the replay is over
+	highest   uint64                    // of all its blocks so far
+	surviving []*block                  // by number; filled once the replay is over
+	stepped   map[*block][]*fastPayment // those that each block of the present branch filled or minted
+	departed  map[heldAt][]*common.Hash
 	reorgs    int
 	orphans   int
 	pausedAt  time.Time // when it was first paused
@@ -96,6 +98,8 @@ type side struct {
 type replay struct {
 	sides     [2]*side
 	till      till
+	fast      map[lotPlace]*fastPayment
+	fastClock fastClock
 	inFlight  int64 // queued on one present branch, and not delivered on the other
 	shortfall int64 // of the backing, at the present tips
 
@@ -108,6 +112,7 @@ type replay struct {
 
 func newReplay(ledgers [2]*blockTree, tabs till, stolenFrom time.Time) *replay {
 	r := &replay{till: tabs, stolenFrom: stolenFrom, violations: Violations{}, tolerated: Violations{}}
+	r.fast, r.fastClock.byMinute = map[lotPlace]*fastPayment{}, map[time.Duration][]Seconds{}
 	for chain, l := range ledgers {
 		s := &side{
 			blockTree: l,
@@ -116,6 +121,8 @@ func newReplay(ledgers [2]*blockTree, tabs till, stolenFrom time.Time) *replay {
 			formerly:  map[place][]holder{},
 			unmatched: map[terms][]*credit{},
 			balances:  map[common.Address]int64{},
+			stepped:   map[*block][]*fastPayment{},
+			departed:  map[heldAt][]*common.Hash{},
 			lines:     map[common.Address]line{},
 		}
 		r.sides[chain] = s
@@ -182,8 +189,13 @@ func (r *replay) apply(s *side, b *block) {
 	r.moveTokens(s, b, 1)
 	r.applyDebts(s, b)
 	r.applyPayments(s, b)
+	r.applyDepartures(s, b)
 	for _, g := range b.gaps {
 		r.passOver(s, b, g)
+	}
+	// Where one block has both, the fill came first or its filler gave a false number, and either way two credits show.
+	for _, f := range b.fillings {
+		r.applyFills(s, b, f)
 	}
 	skips := map[place]*transfer{}
 	for i := range b.delivered {
@@ -225,6 +237,9 @@ func (r *replay) queue(s *side, b *block, skips map[place]*transfer) {
 		}
 		r.update(t, func() { t.entry, t.queuedIn = e, b })
 		s.outbox[e.lane] = append(s.outbox[e.lane], t)
+		if e.lot != nil {
+			r.offerFast(t)
+		}
 	}
 }
 
@@ -235,6 +250,8 @@ func (r *replay) undo(s *side, replacement *block) {
 	s.orphans++
 	r.moveTokens(s, b, -1)
 	s.undoDebts(b)
+	s.undoFills(b)
+	s.undoDepartures(b)
 	r.till.undo(b)
 	for lane, kept := range b.parent.queuedCount {
 		for _, t := range s.outbox[lane][kept:] {

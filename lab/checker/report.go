@@ -23,6 +23,9 @@ type Report struct {
 	// Destinations are the further ledgers. report.json has each at its top, by name.
 	Destinations map[string]LedgerReport `json:"-"`
 
+	Onward  Onward                       `json:"onward"`
+	Fillers map[string]map[string]Filler `json:"fillers"` // by name, and then by route
+
 	names []string // of the routes, in order
 }
 
@@ -39,6 +42,7 @@ type RouteReport struct {
 	Refund   Latency `json:"refund"`
 	// Payments are the requests to the gateway. Those that are not instant are among the deposits and burns too.
 	Payments Payments `json:"payments"`
+	Fast     Fast     `json:"fast"`
 
 	Paused     bool    `json:"paused"` // both ledgers ended paused
 	PauseAfter Seconds `json:"pause_after_s"`
@@ -64,8 +68,10 @@ type RouteReport struct {
 // verdict is all that one route adds to a Report.
 type verdict struct {
 	RouteReport
-	destination           LedgerReport
-	violations, tolerated Violations
+	destination LedgerReport
+	fillers     map[string]Filler
+	played      *scenario.Scenario
+	*replay     // which has the violations
 }
 
 // LedgerReport is what one ledger went through.
@@ -81,9 +87,8 @@ type LedgerReport struct {
 	Flood *Flood `json:"flood,omitempty"` // sent from this ledger
 }
 
+// judge needs the checker's lock.
 func (c *Checker) judge(sent record.Record) *verdict {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	s := c.schedule.Scenario
 	var stolenFrom time.Time
 	if at, stolen := s.QuorumStolenAt(); stolen {
@@ -96,7 +101,7 @@ func (c *Checker) judge(sent record.Record) *verdict {
 	requests := r.newCashier(c.schedule, sent)
 
 	ashgrove, brindle := r.sides[protocol.Ashgrove], r.sides[protocol.Brindle]
-	report := &verdict{RouteReport: RouteReport{
+	report := &verdict{replay: r, played: s, RouteReport: RouteReport{
 		Broken:   !r.brokenFrom.IsZero(),
 		Deposits: r.checkOffer(ashgrove, c.schedule, sent, requests),
 		Burns:    r.checkOffer(brindle, c.schedule, sent, requests),
@@ -117,8 +122,9 @@ func (c *Checker) judge(sent record.Record) *verdict {
 
 	unended := r.unended()
 	report.Drained = len(unended) == 0
-	report.violations, report.tolerated = r.violations, r.tolerated
+	report.Fast, report.fillers = r.fastClock.reading(), r.fillers(brindle, s)
 	report.checkExpectations(expect, unended)
+	report.checkFillers(expect, s.Fillers)
 	report.checkPauses(expect, s)
 	return report
 }

@@ -31,6 +31,11 @@ func New(schedule *scenario.Schedule, setups ...Setup) (all Routes) {
 			at := other.Contracts[protocol.Ashgrove]
 			c.ledgers[protocol.Ashgrove].foreign[at.End], c.ledgers[protocol.Ashgrove].foreign[at.Custodian] = true, true
 		}
+		for _, l := range c.ledgers {
+			for _, each := range setups {
+				l.chainIDs = append(l.chainIDs, each.ChainID)
+			}
+		}
 		all = append(all, c)
 	}
 	return all
@@ -93,13 +98,26 @@ func (all Routes) Report(sent ...record.Record) *Report {
 		Name: played.Name, Seed: played.Seed, Violations: Violations{}, Tolerated: Violations{},
 		Routes: map[string]*RouteReport{}, Destinations: map[string]LedgerReport{}, names: played.RouteNames(),
 	}
+	var verdicts []*verdict
 	for route, c := range all {
-		v, name := c.judge(sent[route]), report.names[route]
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		verdicts = append(verdicts, c.judge(sent[route]))
+	}
+	report.Onward, report.Fillers = joinOnward(verdicts), map[string]map[string]Filler{}
+	for route, v := range verdicts {
+		name := report.names[route]
+		for filler, figures := range v.fillers {
+			if report.Fillers[filler] == nil {
+				report.Fillers[filler] = map[string]Filler{}
+			}
+			report.Fillers[filler][name] = figures
+		}
 		for _, violation := range slices.Concat(v.violations, v.tolerated) {
 			violation.Route = name
 		}
 		report.Violations, report.Tolerated = append(report.Violations, v.violations...), append(report.Tolerated, v.tolerated...)
-		report.Routes[name] = &v.RouteReport
+		report.Routes[name] = new(v.RouteReport)
 		if route == 0 {
 			report.RouteReport, report.Brindle = v.RouteReport, v.destination
 		} else {

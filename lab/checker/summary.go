@@ -24,6 +24,9 @@ func (r *Report) Summary(w io.Writer) error {
 			r.Destinations[name].write(&out, name)
 		}
 	}
+	if o := r.Onward; o.Count > 0 {
+		fmt.Fprintf(&out, "\nonward transfers: %d of %d ended; from submit, a p50 of %s and a p99 of %s\n", o.Ended, o.Count, o.FromSubmitP50, o.FromSubmitP99)
+	}
 	where := func(v *Violation) string {
 		if len(r.names) == 1 || v.Route == "" {
 			return ""
@@ -56,6 +59,9 @@ func (r *RouteReport) write(out *strings.Builder) {
 	fmt.Fprintf(out, "caps spent: mint %.0f, payout %.0f\n", r.CapSpent.Mint, r.CapSpent.Payout)
 	if r.Stolen.Minted+r.Stolen.PaidOut > 0 {
 		fmt.Fprintf(out, "stolen: %.0f minted (%.0f of it as expired deposits), %.0f paid out\n", r.Stolen.Minted, r.Stolen.Expired, r.Stolen.PaidOut)
+	}
+	if f := r.Fast; f.Count > 0 {
+		fmt.Fprintf(out, "fast deposits: %d of %d filled; from when they were due, a p50 of %s and a p99 of %s\n", f.Filled, f.Count, f.P50, f.P99)
 	}
 	r.Ashgrove.write(out, "ashgrove")
 }

@@ -31,6 +31,11 @@ const (
 	NotDrained        Kind = "not_drained"
 	Unexpected        Kind = "expectation"
 
+	OnwardLost    Kind = "onward_lost"
+	OnwardTwice   Kind = "onward_twice"
+	BadFill       Kind = "bad_fill"
+	CreditedTwice Kind = "credited_twice"
+
 	PaidTwice      Kind = "paid_twice"
 	PaymentLost    Kind = "payment_lost"
 	RefusedButPaid Kind = "refused_but_paid"

@@ -30,8 +30,13 @@ func (e *events) addQueued(q *bindings.VaultQueued) {
 		if queued.owner = q.Sender; q.Sender == (common.Address{}) && len(note) == count*ownerSize {
 			queued.owner = common.Address(note[i*ownerSize:])
 		}
+		if queued.isOnward && queued.sender == (common.Address{}) && len(note) == count*ownerSize {
+			queued.sender = common.Address(note[i*ownerSize:])
+		}
 		isWellFormed := queued.sender == queued.owner
-		if queued.kind == burn {
+		if queued.isOnward {
+			isWellFormed = queued.sender != common.Address{}
+		} else if queued.kind == burn {
 			isWellFormed = queued.sender == common.Address{} && queued.detail == 0
 		}
 		if !isWellFormed {
@@ -110,29 +115,55 @@ func (e *events) addDelivered(d *bindings.VaultDelivered) {
 			outcome = voided
 		}
 		delete(e.outcomes, delivered.place)
-		e.delivered = append(e.delivered, delivery{delivered, outcome})
+		if delivered.lot != nil && !delivered.lot.isKnown() && !isVoid {
+			e.object("a fast %s was delivered without its lot", delivered.terms)
+		}
+		e.delivered = append(e.delivered, e.withPayee(delivery{entry: delivered, outcome: outcome}))
 	}
 }
 
-// unpack lists the entries of some segments, which follow on from previous. With a table, their items are releases.
+func (e *events) withPayee(d delivery) delivery {
+	d.payee, d.isRepaid = e.payees[d.place]
+	switch isOnwardBurn := d.isOnward && d.kind == burn; {
+	case d.isRepaid && d.lot == nil:
+		e.object("a %s that offered nothing was minted to a filler", d.terms)
+	case d.isRepaid:
+	case isOnwardBurn && e.notForwarded[d.place]:
+		d.payee = d.sender
+	case isOnwardBurn:
+		d.payee = e.forwarder
+	default:
+		d.payee = d.recipient
+	}
+	return d
+}
+
+// unpack lists the entries of some segments, which follow on from previous. With a table, their items are releases or onward transfers.
 func (e *events) unpack(lane uint8, chunk uint64, previous bindings.Tally, segments, table []byte) (entries []entry) {
 	if int(lane) >= lanes || previous.Count >= maxAmount {
 		e.object("there is no entry after %s", place{int(lane), previous.Count})
 		return nil
 	}
-	next, size := entry{place: place{int(lane), previous.Count}, tx: e.tx}, paymentSize
-	if table != nil {
-		size = releaseSize
-	}
+	at := place{int(lane), previous.Count}
 	for len(segments) >= headSize {
+		next, size := e.headerOf(segments), paymentSize
+		if table != nil && next.isOnward {
+			size = onwardSize
+		} else if table != nil {
+			size = releaseSize
+		}
 		end := headSize + size*int(bigEndian(segments[26:headSize]))
 		if end == headSize || end > len(segments) {
 			break
 		}
-		next.kind, next.sender, next.detail = kind(segments[0]), common.Address(segments[1:21]), bigEndian(segments[21:26])
 		for item := range slices.Chunk(segments[headSize:end], size) {
-			next.number++
-			next.recipient, next.amount = e.recipient(item, table), int64(bigEndian(item[size-5:]))
+			at.number++
+			next.place, next.amount = at, int64(bigEndian(item[size-5:]))
+			if size == onwardSize {
+				next.sender, next.recipient = common.Address(item), common.Address(item[common.AddressLength:])
+			} else {
+				next.recipient = e.recipient(item, table)
+			}
 			if (next.number-1)/chunkSize != chunk { // No reader would find it.
 				e.object("entry %s was logged under another chunk than its own", next.place)
 			}
@@ -141,9 +172,24 @@ func (e *events) unpack(lane uint8, chunk uint64, previous bindings.Tally, segme
 		segments = segments[end:]
 	}
 	if len(segments) > 0 {
-		e.object("the log of the entries after %s is malformed", next.place)
+		e.object("the log of the entries after %s is malformed", at)
 	}
 	return entries
+}
+
+// headerOf reads what the entries of a segment have in common.
+func (e *events) headerOf(segment []byte) entry {
+	shared := entry{terms: terms{kind: kind(segment[0]), sender: common.Address(segment[1:21])}, detail: bigEndian(segment[21:26]), tx: e.tx}
+	switch shared.kind {
+	case fastDeposit:
+		shared.kind = deposit
+		e.openLot(&shared, lotHeader(segment[1:]))
+	case onwardDeposit:
+		shared.kind, shared.isOnward = deposit, true
+	case onwardBurn:
+		shared.kind, shared.isOnward = burn, true
+	}
+	return shared
 }
 
 func (e *events) recipient(item, table []byte) common.Address {

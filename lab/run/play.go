@@ -164,7 +164,7 @@ func await[T any](ctx context.Context, event <-chan T) {
 // CheckerSetups tells the checker what a network's genesis holds, for each route.
 func CheckerSetups(plan *network.Plan) (setups []checker.Setup) {
 	for _, route := range plan.Routes() {
-		setup := checker.Setup{Wallets: map[common.Address]uint64{}}
+		setup := checker.Setup{ChainID: route.Deployment().Brindle.ChainID, Wallets: map[common.Address]uint64{}}
 		for _, chain := range protocol.Sides {
 			end, limits := route.Deployment().End(chain), genesis.Caps(route.Scenario, chain)
 			setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token}

@@ -1,0 +1,338 @@
+package main
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/lab/checker"
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+// This file shows the lab's checker what the real contracts log of fills and onward transfers, and then plants faults in that.
+// It is here because no network deploys those contracts yet.
+
+const (
+	onAshgrove = iota
+	onBrindle
+	onCedar
+)
+
+// mined is one block of a history. Each takes a second.
+type mined struct {
+	name   string
+	ledger int
+	time   uint64
+	tx     common.Hash
+	logs   []*types.Log
+	// isRival makes it replace the block before it.
+	isRival bool
+}
+
+// history is all that three ledgers did, and what the user meant to send on Brindle's route.
+type history struct {
+	steps  []mined
+	sent   [2][]record.Sent
+	setups []checker.Setup
+	expect scenario.Expect
+}
+
+type rehearsal struct {
+	history
+	t                     *testing.T
+	vault, minter         *end
+	cedarVault, cedarMint *end
+	seen                  [3]int
+}
+
+var began = time.Unix(1_800_000_000, 0)
+
+func newRehearsal(t *testing.T) *rehearsal {
+	r := &rehearsal{t: t, vault: setting{}.newEnd(protocol.Payouts), minter: setting{}.newEnd(protocol.Deposits), seen: [3]int{1, 1, 1}}
+	r.cedarVault = r.vault.addRoute()
+	route := protocol.Route{Direction: protocol.Deposits, Source: r.cedarVault.route.Destination, Destination: r.cedarVault.route.Source}
+	r.cedarMint = &end{Chain: evmtest.NewChain(cedarID, new(began)), End: route.Destination, route: route, cursors: route.Origin(), keys: r.vault.keys}
+	settings := evmtest.Settings(protocol.Brindle, user, evmtest.Addresses(r.vault.keys...))
+	must.NoError(t, r.cedarMint.Deploy(r.cedarVault.route, evmtest.Key("cedar").Address(), issuer, settings))
+	r.cedarMint.moveToWhole()
+	r.cedarMint.refuse(holder(9))
+	r.vault.moveToWhole(routeTo(r.cedarVault))
+	r.minter.moveToWhole()
+	r.vault.as(issuer, tokenABI.PackMint(user, big.NewInt(1_000*int64(protocol.Unit))))
+	for _, ends := range [][2]*end{{r.vault, r.minter}, {r.cedarVault, r.cedarMint}} {
+		setup := checker.Setup{ChainID: ends[1].ChainID}
+		for side, e := range ends {
+			setup.Contracts[side] = checker.Contracts{End: e.Bridge, Inbox: e.Inbox, Custodian: e.Custodian, Token: e.Token, Forwarder: e.parts.Forwarder}
+			setup.Caps[side] = checker.Caps{Daily: 1 << 50, Burst: 1 << 50, RefillSeconds: 1}
+		}
+		r.setups = append(r.setups, setup)
+	}
+	r.note("")
+	return r
+}
+
+// note adds the blocks that are new, and names the last.
+func (r *rehearsal) note(name string) {
+	r.t.Helper()
+	for ledger, e := range []*end{r.vault, r.minter, r.cedarMint} {
+		for _, b := range e.Blocks[r.seen[ledger]:] {
+			s := mined{ledger: ledger, time: b.Time, tx: b.Hash}
+			for _, log := range b.Logs {
+				s.logs = append(s.logs, &log)
+			}
+			r.steps = append(r.steps, s)
+		}
+		r.seen[ledger] = len(e.Blocks)
+	}
+	for _, e := range []*end{r.vault, r.minter, r.cedarVault, r.cedarMint} {
+		must.NoError(r.t, e.err)
+	}
+	r.steps[len(r.steps)-1].name = name
+}
+
+// send has the user send a batch of 100 dollars to each recipient, and returns its entries.
+func (r *rehearsal) send(from *end, like scenario.Transfer, recipients []common.Address, pack func(bindings.Batch) []byte) []protocol.Entry {
+	var payments []byte
+	for _, recipient := range recipients {
+		payments = protocol.AppendPayment(payments, recipient, 100*protocol.Unit)
+	}
+	like.At, like.From, like.Amount = time.Duration(len(r.steps))*time.Second, user, 100*scenario.Unit
+	from.call(from.Bridge, pack(bindings.Batch{Groups: []bindings.Group{{FirstRef: series.Ref(from.numbers[0]), Payments: payments}}}))
+	from.numbers[0] += uint64(len(recipients))
+	side := from.route.Direction.Destination()
+	for like.Nth, like.To = range recipients {
+		r.sent[side] = append(r.sent[side], record.Sent{Transfer: like, Tx: from.Tip().Hash, SentAt: like.At, Attempts: 1})
+	}
+	r.note("")
+	return queuedBy(from)
+}
+
+// queuedBy returns the entries that an end queued in the last block.
+func queuedBy(e *end) (entries []protocol.Entry) {
+	for _, log := range e.Tip().Logs {
+		queued, err := vaultABI.UnpackQueuedEvent(&log)
+		if err != nil || log.Address != e.Bridge {
+			continue
+		}
+		count := int(queued.Head[27])
+		for i := range count {
+			payment := queued.Items[25*i:]
+			entry := protocol.Entry{
+				Kind: protocol.Kind(queued.Head[0]), Sender: common.Address(queued.Head[1:]), Detail: protocol.Uint40(queued.Head[21:]),
+				Recipient: common.Address(payment), Amount: protocol.Amount(protocol.Uint40(payment[20:])),
+			}
+			if entry.Sender == (common.Address{}) {
+				entry.Sender = common.Address(queued.Items[25*count+29*i:])
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// finalize lets a ledger make the blocks that its entries wait for.
+func (r *rehearsal) finalize(e *end) {
+	e.Pass(2)
+	r.note("")
+}
+
+// fillAndRepay has the user fill its own fast deposit to two recipients.
+func (r *rehearsal) fillAndRepay() {
+	deposit := r.send(r.vault, scenario.Transfer{}, slices.Repeat([]common.Address{user}, 6), func(b bindings.Batch) []byte { return vaultABI.PackDepositMany(0, b) })
+	r.finalize(r.vault)
+	r.minter.deliver(deposit, threshold)
+	r.note("")
+
+	lot := bindings.IFillingLot{Sender: user, Ref: series.Ref(r.vault.numbers[0]), Offer: offer, First: 7, LeftOut: new(big.Int)}
+	fast := r.send(r.vault, scenario.Transfer{IsFast: true}, []common.Address{holder(1), holder(2)}, func(b bindings.Batch) []byte {
+		lot.Payments = b.Groups[0].Payments
+		return vaultABI.PackDepositFast(0, offer, b)
+	})
+	var table []byte
+	for _, log := range r.vault.Tip().Logs {
+		if offered, err := vaultABI.UnpackOfferedEvent(&log); err == nil {
+			table = slices.Concat(offered.Terms[:], offered.Lot[:])
+		}
+	}
+	r.minter.call(r.minter.Bridge, minterABI.PackFill(0, []bindings.IFillingLot{lot}))
+	r.note("fill")
+	r.finalize(r.vault)
+	attestations, runs := r.minter.attest(fast, protocol.AppendSegments(nil, fast, nil))
+	r.minter.call(r.minter.Bridge, minterABI.PackDeliverLots(attestations, runs, table))
+	r.note("repayment")
+}
+
+// hold burns onward to Cedar, and returns the parcels that the Forwarder then holds.
+func (r *rehearsal) hold(name string, recipients ...common.Address) []bindings.IForwarderParcel {
+	burns := r.send(r.minter, scenario.Transfer{IsOnward: true, OnwardTo: 1}, recipients, func(b bindings.Batch) []byte {
+		return minterABI.PackBurnOnward(big.NewInt(cedarID), common.Address{}, b)
+	})
+	r.finalize(r.minter)
+	attestations, runs := r.vault.attest(burns, onwardSegment(burns))
+	r.vault.call(r.vault.Bridge, vaultABI.PackDeliver(attestations, runs, make([]byte, common.AddressLength)))
+	r.note(name)
+	return r.vault.heldParcels()
+}
+
+// goOnward has one transfer minted on Cedar, one refunded from there, and one given back by the Forwarder.
+func (r *rehearsal) goOnward() {
+	r.vault.call(r.vault.parts.Forwarder, forwarderABI.PackForward(big.NewInt(cedarID), r.hold("hold", holder(3), holder(9))))
+	r.note("forward")
+	deposits := queuedBy(r.cedarVault)
+	r.finalize(r.vault)
+	r.cedarMint.deliver(deposits, threshold)
+	r.note("")
+	refunds := queuedBy(r.cedarMint)
+	r.finalize(r.cedarMint)
+	r.cedarVault.cursors = r.cedarVault.route.Origin()
+	r.cedarVault.deliver(refunds, threshold)
+	r.note("")
+
+	late := r.hold("", holder(4))
+	r.vault.Wait(3_601)
+	r.vault.call(r.vault.parts.Forwarder, forwarderABI.PackGiveBack(late[0], common.Big1))
+	r.note("return")
+}
+
+func (h history) judge(t *testing.T) *checker.Report {
+	s := scenario.Default()
+	s.Ashgrove.Confirmations, s.Brindle.Confirmations, s.Expect = []uint64{2, 2, 2}, []uint64{2, 2, 2}, h.expect
+	s.Destinations = []scenario.Destination{{Name: "cedar", ChainSettings: s.Brindle}}
+	schedule := s.Schedule()
+	for side, all := range h.sent {
+		for _, sent := range all {
+			schedule.Transfers[side] = append(schedule.Transfers[side], sent.Transfer)
+		}
+	}
+	routes := checker.New(schedule, h.setups...)
+	var branches [3][]common.Hash
+	for i, s := range h.steps {
+		branch := append([]common.Hash{{}}, branches[s.ledger]...)
+		if s.isRival {
+			branch = branch[:len(branch)-1]
+		}
+		b := checker.Block{
+			Header:    &types.Header{Number: big.NewInt(int64(len(branch))), ParentHash: branch[len(branch)-1], Time: s.time, TxHash: s.tx},
+			Receipts:  types.Receipts{{Status: types.ReceiptStatusSuccessful, TxHash: s.tx, Logs: s.logs, GasUsed: 7}},
+			Published: began.Add(time.Duration(i+1) * time.Second),
+		}
+		if branches[s.ledger] = append(branch[1:], b.Header.Hash()); s.ledger != onAshgrove {
+			must.NoError(t, routes[s.ledger-onBrindle].Observe(protocol.Brindle, b))
+			continue
+		}
+		for _, route := range routes {
+			must.NoError(t, route.Observe(protocol.Ashgrove, b))
+		}
+	}
+	return routes.Report(record.Record{Start: began, Sent: h.sent}, record.Record{Start: began})
+}
+
+func (h *history) at(name string) *mined {
+	return &h.steps[slices.IndexFunc(h.steps, func(s mined) bool { return s.name == name })]
+}
+
+// repeat has another transaction do the same again, at the end.
+func (h *history) repeat(s mined) {
+	s.tx, s.time = common.Hash{0xee}, s.time+10_000
+	h.steps = append(h.steps, s)
+}
+
+func (s *mined) dropLogs(of common.Address) {
+	s.logs = slices.DeleteFunc(slices.Clone(s.logs), func(log *types.Log) bool { return log.Address == of })
+}
+
+// mintedAnyway turns a repayment into mints to the lot's two recipients.
+func (r *rehearsal) mintedAnyway(repayment []*types.Log) (logs []*types.Log) {
+	for _, log := range repayment {
+		if log.Address == r.minter.Token {
+			for _, recipient := range []common.Address{holder(1), holder(2)} {
+				topics := []common.Hash{log.Topics[0], {}, common.BytesToHash(recipient[:])}
+				logs = append(logs, &types.Log{Address: log.Address, Topics: topics, Data: word(100 * scenario.Unit)})
+			}
+		} else if _, err := minterABI.UnpackRepaidEvent(log); err != nil {
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
+
+func TestTheCheckerFollowsRealFillsAndOnwardTransfersAndCatchesPlantedFaults(t *testing.T) {
+	t.Parallel()
+	r := newRehearsal(t)
+	r.fillAndRepay()
+	r.goOnward()
+	r.expect = scenario.Expect{Drained: new(true), FillerLoss: new(uint64(0)), FastP99: &scenario.Duration{Duration: 2 * time.Second}}
+
+	report := r.judge(t)
+	for _, v := range report.Violations {
+		t.Errorf("%s on %s: %s", v.Kind, v.Route, v.Message)
+	}
+	if want := (checker.Filler{Paid: 199.9, Repaid: 200, MostAtRisk: 199.9, Gas: 7}); report.Fillers[user.Hex()]["brindle"] != want {
+		t.Errorf("the fillers are %+v, want %+v", report.Fillers, want)
+	}
+	if fast, onward := report.Fast, report.Onward; fast.Count != 2 || fast.Filled != 2 || fast.P99 != 2 || onward.Count != 3 || onward.Ended != 3 {
+		t.Errorf("the fast deposits are %+v, and the onward transfers %+v", fast, onward)
+	}
+	if cedar := report.Routes["cedar"]; report.Release.Count != 3 || cedar.Mint.Count != 1 || cedar.Refund.Count != 1 {
+		t.Errorf("the legs are %d releases, %d mints and %d refunds", report.Release.Count, cedar.Mint.Count, cedar.Refund.Count)
+	}
+
+	forwarder := r.vault.parts.Forwarder
+	for name, planted := range map[string]struct {
+		plant func(*history)
+		want  checker.Kind
+	}{
+		"the Forwarder keeps no record":     {func(h *history) { h.at("hold").dropLogs(forwarder) }, checker.OnwardLost},
+		"the second Vault queues nothing":   {func(h *history) { h.at("forward").dropLogs(r.cedarVault.Bridge) }, checker.OnwardLost},
+		"a transfer is given back unpaid":   {func(h *history) { h.at("return").dropLogs(r.vault.Token) }, checker.OnwardLost},
+		"a transfer stays in the Forwarder": {func(h *history) { h.at("return").logs = nil }, checker.NotDrained},
+		"a parcel is forwarded twice":       {func(h *history) { h.repeat(*h.at("forward")) }, checker.OnwardTwice},
+		"a transfer is given back twice":    {func(h *history) { h.repeat(*h.at("return")) }, checker.OnwardTwice},
+		"a second deposit is made quietly": {func(h *history) {
+			again := *h.at("forward")
+			again.dropLogs(forwarder)
+			h.repeat(again)
+		}, checker.OnwardTwice},
+		"the user named another ledger":   {func(h *history) { h.sent[protocol.Brindle][0].OnwardTo = 0 }, checker.BrokenRule},
+		"a fill pays nobody":              {func(h *history) { h.at("fill").dropLogs(r.minter.Token) }, checker.BadFill},
+		"a stranger is repaid":            {func(h *history) { h.at("fill").logs = nil }, checker.BadFill},
+		"a payment is filled twice":       {func(h *history) { h.repeat(*h.at("fill")) }, checker.CreditedTwice},
+		"a filled payment is minted too":  {func(h *history) { h.at("repayment").logs = r.mintedAnyway(h.at("repayment").logs) }, checker.CreditedTwice},
+		"the filler is never repaid":      {func(h *history) { h.at("repayment").logs, h.expect.Drained = nil, nil }, checker.Unexpected},
+		"the repayment is not minted":     {func(h *history) { h.at("repayment").dropLogs(r.minter.Token) }, checker.Missing},
+		"the user offered fillers no fee": {func(h *history) { h.sent[protocol.Ashgrove][6].IsFast = false }, checker.BrokenRule},
+	} {
+		h := r.history
+		h.steps, h.sent = slices.Clone(h.steps), [2][]record.Sent{slices.Clone(h.sent[0]), slices.Clone(h.sent[1])}
+		planted.plant(&h)
+		if !slices.ContainsFunc(h.judge(t).Violations, func(v *checker.Violation) bool { return v.Kind == planted.want && v.Route == "brindle" }) {
+			t.Errorf("when %s, Brindle's route has no violation %s", name, planted.want)
+		}
+	}
+
+	reorged := r.history
+	for i, name := range []string{"fill", "repayment", "forward", "return"} {
+		at := slices.IndexFunc(reorged.steps, func(s mined) bool { return s.name == name })
+		rival := reorged.steps[at]
+		rival.tx, rival.isRival = common.Hash{0xee, byte(i)}, true
+		reorged.steps = slices.Insert(slices.Clone(reorged.steps), at+1, rival)
+	}
+	reorged.expect.FastP99 = nil // The blocks that were added have delayed the rest.
+	if report := reorged.judge(t); !report.OK || report.Onward.Ended != 3 || report.Fillers[user.Hex()]["brindle"].Paid != 199.9 {
+		t.Errorf("steps that a reorg makes again give %v, %+v and %+v", report.Violations, report.Onward, report.Fillers)
+	}
+
+	r.at("return").logs, r.expect.Route = nil, map[string]scenario.Expect{"cedar": {}}
+	if report := r.judge(t); !report.OK || report.Onward.Ended != 2 {
+		t.Errorf("a transfer to a route that may wait gives %v, and %+v", report.Violations, report.Onward)
+	}
+}
