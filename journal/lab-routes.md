@@ -53,6 +53,12 @@ Nodes used to have Prague's rules always. They now have Osaka's wherever `max_tx
 
 The first run of `fork-day` found two bugs that the simulation and the test on stock geth had missed: [fork-1](bugs/fork-1.md) and [fork-2](bugs/fork-2.md). Both need work to be waiting at the moment of the fork.
 
+| `fork-day`, on 8 busy cores | Mints' worst minute | To a block, p99 | Verdict |
+| --- | --: | --: | --- |
+| Light network, 200,000 users, neither fix | | deposits stopped | stopped by hand |
+| The same, with the first fix | 40.0 s | 17.4 s | failed |
+| The file as it is, with both | 17.5 s | 17.5 s | passed, with 432,049 payments |
+
 ## A counterfeit
 
 It is an entry that names a block's number, and every block with that number carries it out. Putting it in one block was simpler, but a random reorg would then undo the fault.
