@@ -8,12 +8,12 @@ Gas is from `make gas-table`, under Osaka unless Amsterdam is named. "Estimated"
 | Gas in the gateway's mix | 47ddc915 | A prototype | Target | Now | Amsterdam |
 | --- | --: | --: | --: | --: | --: |
 | Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,984 | 39,431 |
-| The same, new bridge | | 21,283 | 21,500 | **21,728** | 38,176 |
+| The same, new bridge | | 21,283 | 21,500 | **21,744** | 38,192 |
 | Deposit and release | 1,789 | 1,470 | 1,500 | 1,474 | 2,147 |
-| Fill and repayment | | 10,256 | 10,500 | 10,278 | 18,935 |
+| Fill and repayment | | 10,256 | 10,500 | 10,279 | 18,935 |
 | Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,543 | 5,919 |
 
-The new bridge misses by 228. [The signed burn](#orders) says what would close that, and why it was not done.
+The new bridge misses by 244. [The signed burn](#orders) says what would close that, and why it was not done.
 
 ## The split
 
@@ -38,6 +38,7 @@ A successor's constructor refuses to drop one. The two switches, closed deposits
 **Wrong guesses.**
 - The first split made a mint with its own header 5.2% dearer, and a lone release 3.8%. The cause was not the module. It was a variable item size in the loop over spans, and a scratch buffer sized for the largest item.
   Building each chunk's segments in place, with no copy and no checked slices, gave back 531 and 5,272 gas. No transfer is now over 3% dearer, and a test keeps it so.
+- Entries that a delivery only carries, as proof, became 187 gas dearer each, and no figure in `lab/gas` showed it. The simulation did: blocks of 8,000,000 gas took 768 releases in place of 913. The kind is now tested once for each span.
 - "Does my predecessor have parts?" was an immutable. Verification runs the constructor again after the handover, when that branch is skipped, so the code differed. A drill of a move caught it. The end now asks each time.
 
 ## Entries and logs
@@ -66,7 +67,7 @@ A fee therefore adds 8,186 to a packed burn. The Minter first checks that each o
 | A third filter for dead ends, and two filters in the loop. With 40 dead ends, the old two let 2.3% of recipients through to storage | 97 a mint |
 | No collector in a call without fees, which spares the search for one | 139 |
 | Not testing `ecrecover`'s success, which only too little gas can spoil | 17 |
-| A new token's loops in assembly | 191 a mint and 1,065 a burn |
+| A new token's loops in assembly | 175 a mint and 1,065 a burn |
 | *Not kept:* a holder's slot that needs no hash | 81 a pair |
 | *Not built:* a log without the owner | 370 in the prototype |
 
@@ -96,7 +97,7 @@ The table's row is a wider measure: the same mints on an end with every part and
 | A purse for each refund address (the prototype) | 55,739 | The second leg's refund went to its depositor, so each address needed a depositor of its own |
 | The first Vault calls the second, and catches a failure | not built | A submitter's gas could choose the outcome, a short pause would turn transfers back, and another route's code would run inside a delivery |
 | One segment and one `Queued` for each entry | about 8,000, estimated | A segment costs 2,500 and a log 4,000 |
-| **A `Forwarder`, with the refund address in each item** | 4,543 | Chosen. Among 100 it is 7,877, and alone 345,585 |
+| **A `Forwarder`, with the refund address in each item** | 4,543 | Chosen. among 100 it is 7,878, and alone 345,626 |
 
 What removed the purses is that the second Vault writes the refund address into the entry's header, so its own Escrow refunds that address.
 What removed the segments and logs is that a header with no sender stands for many, whose senders are in the items or the note.

@@ -27,16 +27,8 @@ contract BackedToken is ERC20Permit, Mint {
     {}
 
     function mintMany(bytes calldata payments, uint256 skip) external onlyEndpoint returns (uint256 refusals) {
-        (uint256 count, uint256 sum) = (payments.length / PAYMENT_SIZE, 0);
-        unchecked {
-            // Each round mints up to a payment that is skipped or refused.
-            for (uint256 i; i < count; i++) {
-                uint256 end = skip >> i == 0 ? count : i;
-                while (end < count && skip >> end & 1 == 0) end++;
-                (i, sum) = TokenLoops.mint(_accounts, payments, i, end, sum);
-                if (i < end) refusals |= uint256(1) << i;
-            }
-        }
+        uint256 sum;
+        (refusals, sum) = TokenLoops.mint(_accounts, payments, skip);
         _supply += uint96(sum); // This reverts if any balance above has overflowed.
     }
 

@@ -12,41 +12,39 @@ library TokenLoops {
     uint256 private constant BALANCE = 0xffffffffffffffffffffffff;
     uint256 private constant TRANSFER = 0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef;
 
-    /// @dev Mints the payments from index `from` up to `to`, or up to a refused one. Returns where it stopped, and their
-    /// sum added to `sum`.
-    function mint(
-        mapping(address => Mint.Account) storage accounts,
-        bytes calldata payments,
-        uint256 from,
-        uint256 to,
-        uint256 sum
-    ) internal returns (uint256 stoppedAt, uint256 total) {
+    /// @dev As `IMint.mintMany`. It also returns the sum that it minted.
+    function mint(mapping(address => Mint.Account) storage accounts, bytes calldata payments, uint256 skip)
+        internal
+        returns (uint256 refusals, uint256 total)
+    {
         assembly ("memory-safe") {
-            function run(p, end, sofar, hasHeld) -> reached, result {
-                for {} lt(p, end) { p := add(p, PAYMENT_SIZE) } {
+            function run(p, end, skipped, first, hasHeld) -> refused, sum {
+                for {} 1 {
+                    p := add(p, PAYMENT_SIZE)
+                    skipped := shr(1, skipped)
+                } {
+                    if or(eq(p, end), and(skipped, 1)) {
+                        if eq(p, end) { leave }
+                        continue
+                    }
                     let payment := calldataload(p)
                     mstore(0, shr(96, payment))
                     let slot := keccak256(0, 64)
                     let account := sload(slot)
                     if shr(240, account) {
-                        reached := p
-                        result := sofar
-                        leave
+                        refused := or(refused, shl(div(sub(p, first), PAYMENT_SIZE), 1))
+                        continue
                     }
                     let amount := and(shr(56, payment), 0xffffffffff)
                     sstore(slot, or(add(account, amount), hasHeld))
-                    sofar := add(sofar, amount)
+                    sum := add(sum, amount)
                     mstore(0, amount)
                     log3(0, 32, TRANSFER, 0, shr(96, payment))
                 }
-                reached := p
-                result := sofar
             }
             mstore(32, accounts.slot)
-            let first := payments.offset
-            stoppedAt, total :=
-                run(add(first, mul(from, PAYMENT_SIZE)), add(first, mul(to, PAYMENT_SIZE)), sum, shl(232, 1))
-            stoppedAt := div(sub(stoppedAt, first), PAYMENT_SIZE)
+            let size := sub(payments.length, mod(payments.length, PAYMENT_SIZE))
+            refusals, total := run(payments.offset, add(payments.offset, size), skip, payments.offset, shl(232, 1))
         }
     }
 

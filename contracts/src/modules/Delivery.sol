@@ -5,7 +5,7 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {IDelivery} from "../interfaces/IDelivery.sol";
 import {IInbox} from "../interfaces/IInbox.sol";
 import {CHUNK_SIZE, LANES, Position, Tally} from "../interfaces/Types.sol";
-import {Fold, HotLoops} from "../libraries/HotLoops.sol";
+import {Fold} from "../libraries/HotLoops.sol";
 import {SEGMENT_SIZE, Wire} from "../libraries/Wire.sol";
 import {Words} from "../libraries/Words.sol";
 import {Shares} from "./Shares.sol";
@@ -64,12 +64,19 @@ abstract contract Delivery is Shares {
     /// @dev The least and the most that `_itemSize` gives.
     function _itemSizes() internal pure virtual returns (uint256 least, uint256 most);
 
-    /// @dev Returns the header and the payment of the entry whose item is the first of `items`.
-    function _entry(bytes26 header, bytes calldata items, uint256[] memory rows)
+    /// @dev Returns the payment of the first of `items`.
+    function _payment(bytes26 header, bytes calldata items, uint256[] memory rows)
         internal
         pure
         virtual
-        returns (bytes26, uint256 payment);
+        returns (uint256);
+
+    /// @dev Extends a running hash by a span's entries, whatever their amounts are.
+    function _hashOver(bytes32 hash, bytes26 header, bytes calldata items, uint256[] memory rows)
+        internal
+        pure
+        virtual
+        returns (bytes32);
 
     /// @dev Tells whether this end takes entries of that kind.
     function _accepts(uint8 kind) internal view virtual returns (bool);
@@ -229,7 +236,7 @@ abstract contract Delivery is Shares {
 
     /// @dev Stops the lane at the first of `items`, or reverts if no cap would ever let that pass.
     function _stop(Walk memory walk, bytes calldata items, uint256[] memory rows) private pure {
-        (, uint256 payment) = _entry(walk.fold.header, items, rows);
+        uint256 payment = _payment(walk.fold.header, items, rows);
         walk.last = walk.number;
         if (payment.amount() < walk.fold.least || payment.amount() > walk.fold.most) {
             revert IDelivery.EntryDoesNotFitLane(walk.lane, uint64(walk.last + 1));
@@ -261,14 +268,7 @@ abstract contract Delivery is Shares {
     }
 
     function _foldOnly(Walk memory walk, bytes calldata items, uint256[] memory rows) private pure {
-        bytes32 hash = walk.fold.hash;
-        unchecked {
-            for (uint256 i; i < items.length; i += walk.size) {
-                (bytes26 header, uint256 payment) = _entry(walk.fold.header, items[i:], rows);
-                hash = HotLoops.step(hash, header, payment);
-            }
-        }
-        walk.fold.hash = hash;
+        walk.fold.hash = _hashOver(walk.fold.hash, walk.fold.header, items, rows);
         _pass(walk, items.length);
     }
 }

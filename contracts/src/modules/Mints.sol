@@ -80,13 +80,19 @@ contract Mints is Burning, Expiry, Module {
         return (PAYMENT_SIZE, PAYMENT_SIZE);
     }
 
-    function _entry(bytes26 header, bytes calldata items, uint256[] memory)
+    function _payment(bytes26, bytes calldata items, uint256[] memory) internal pure override returns (uint256) {
+        return items.word(0);
+    }
+
+    function _hashOver(bytes32 hash, bytes26 header, bytes calldata items, uint256[] memory)
         internal
         pure
         override
-        returns (bytes26, uint256)
+        returns (bytes32)
     {
-        return (header, items.word(0));
+        Fold memory fold = Fold(hash, header, 0, type(uint40).max);
+        HotLoops.foldMints(fold, items, type(uint256).max);
+        return fold.hash;
     }
 
     function _accepts(uint8 kind) internal view override returns (bool) {

@@ -71,14 +71,32 @@ contract Payouts is Parking, Module {
         return (RELEASE_SIZE, ONWARD_SIZE);
     }
 
-    function _entry(bytes26 header, bytes calldata items, uint256[] memory rows)
+    function _payment(bytes26 header, bytes calldata items, uint256[] memory rows)
         internal
         pure
         override
-        returns (bytes26, uint256)
+        returns (uint256)
     {
-        if (!_isOnward(header)) return (header, items.word(0).resolve(rows));
-        return (Wire.header(ONWARD_BURN, items.word(0).recipient(), header.detail()), items.word(20));
+        return _isOnward(header) ? items.word(20) : items.word(0).resolve(rows);
+    }
+
+    function _hashOver(bytes32 hash, bytes26 header, bytes calldata items, uint256[] memory rows)
+        internal
+        pure
+        override
+        returns (bytes32)
+    {
+        if (_isOnward(header)) {
+            Fold memory fold = Fold(hash, header, 0, type(uint40).max);
+            HotLoops.foldOnward(fold, items, type(uint256).max);
+            return fold.hash;
+        }
+        unchecked {
+            for (uint256 offset; offset < items.length; offset += RELEASE_SIZE) {
+                hash = HotLoops.step(hash, header, items.word(offset).resolve(rows));
+            }
+        }
+        return hash;
     }
 
     function _accepts(uint8 kind) internal view override returns (bool) {
