@@ -12,3 +12,5 @@ Test: go test -C lab ./e2e -count 1 -run TestAWaitForAnIDIgnores
 **Test.** It fails with the fix undone. The original case failed before the fix, and passes on the real programs.
 
 **Cost.** None.
+
+**The original case, since.** A payroll must now name its payer, so the case's own file pays nothing. With the columns `payer` and `direction` added to that file, and no other change, the case passes.
