@@ -31,6 +31,18 @@ name a dropped transaction, or change its end. The cause was the same each time.
 The first version passed its own tests. The gateway's simulation was then run with a stricter judge: after too deep a reorg no end may change, and every payment must end truly or be in doubt.
 Among 32 such runs it found [doubt-1](bugs/doubt-1.md), [doubt-2](bugs/doubt-2.md), [doubt-3](bugs/doubt-3.md) and [doubt-4](bugs/doubt-4.md). All but doubt-3 were older than this design.
 
+On the real programs, a reorg erased 1,001 instant payments that had succeeded. The list took 0.2 s and had them all. Settling them as unpaid took 16 s with a commit for each new payment, and 0.3 s with one for each batch. Each recipient got its money once.
+
+## The older scripts
+
+The scripts of gate-2 to gate-10, guard-1 to guard-4, ops-1 to ops-3, ops-5 and record-3 exit 0 as they are. Three stop in their own set-up, and need a copy:
+
+| Script | Why | The adapted copy |
+| --- | --- | --- |
+| ops-4 | It waits for a payment while the gateway rightly asks for a recovery | runs `gateway recover` and repeats the request. It exits 0 |
+| gate-11 | It waits for a 404 after the retention, which has become a 410 | waits for that, and repeats the reference under a new key. It exits 0 |
+| gate-1 | An instant payment no longer takes a `ledger_reference` | is in [one-payer.md](one-payer.md) |
+
 ## What it costs
 
 A person must settle what the gateway used to void by itself, even where one payment alone is like a delivery. After a repair, the treasury's transfers wait until the repair is final, since a batch from before that could not be told from a dropped one.

@@ -14,6 +14,6 @@ A busy customer sends 1.5 orders a second, so her window passes it after 43 s. T
 
 **The judge** called any failure before `valid_before` early. It now excuses one only if a surviving block had by then used a number of the same sender that is 64 or more above it. It still accepts `number_expired` for no order.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. At 120 transfers a second each way, with three times the share of blocked recipients, the story now fails only its demand for 1,500 a second. Its 17 failed orders all name `recipient_refused`.
 
 **Cost.** A refused order still gives way. Otherwise one blocked recipient would stop all of a customer's later orders for up to a day ([queue-4](queue-4.md)).
