@@ -1,14 +1,20 @@
-Status: limit
-Test: go test ./internal/services/gateway/store -run TestARefusalOutlasts
+Status: fixed
+Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/store -run 'TestARefusalOutlivesTheDatabase|TestEachRefusalIsNoted|TestAFloodOfRefusals|Schema12Refused'
 
-# A database that has lost data has forgotten its refusals
+# A database that had lost data had forgotten its refusals
 
-**Found by** reading the recovery's runbook after the fix of [open-5](open-5.md). It said to send every request again, acknowledged or not.
+**Found by** reading the recovery's runbook after the fix of [open-5](open-5.md). It was first called a limit, and a second reading found that it pays twice.
 
-**What it takes.** A key is refused, and its caller pays under a new one. The database is restored from before the refusal, and the refused request is sent again, or a proxy has held it through the whole recovery. Both are then paid, unless they share a `ledger_reference` or an order.
-While a refused key was tried again as it was, sending it again was harmless.
+**What it took.** A key is refused, and its caller pays under a new one. The database is restored from before the refusal, and the refused request is sent again, or a proxy has held it. Both were paid.
+A copy that lacked only refusals did not even give itself away.
 
-**What is done.** The runbook and the command now say to leave out what was refused. The test shows only that a database which keeps its data keeps a refusal.
+**Fix.** A refusal gets a note on Brindle, as a failure does, and a recovery stores the refusals that it reads. A batch that is shut out hands its refusals to the next.
+A key that 47ddc915 refused gets its note when this release first repeats the refusal, since only then is the caller told that it is final.
+While the treasury has sent nothing for two minutes, a new key gets 503 in place of a refusal.
 
-**Why it stays.** One disk that is rolled back cannot bring back what it lost, and a synchronous standby loses no refusal.
-To log each refusal on the ledger, as failures are, would let any API key spend the treasury's gas beyond its limits, by being refused. It was not tried.
+**The objection** was that an API key could spend the treasury's gas by being refused. It could already do that with payments of a millionth, which fail and are noted.
+Each API key may now have 100,000 keys refused in a day, and then gets 429, which claims nothing. That also bounds the rows, which any API key could add without end.
+
+**Test.** The first fails without the notes. The run on the real programs is in [final-refusals.md](../final-refusals.md).
+
+**Cost.** About 840 gas for a refusal, and at most one empty transaction. A restored refusal has lost its cause. The refusals of the last seconds are [open-5c](open-5c.md).

@@ -35,11 +35,16 @@ func (s *Server) Stale() error {
 
 // checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's payments.
 func (s *Server) checkRoom(route store.Route, now time.Time) *refusal {
-	switch {
-	case s.queueExceeds(s.MaxQueue, route, now):
+	if s.queueExceeds(s.MaxQueue, route, now) {
 		return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
 			route, s.MaxQueue, cmp.Or(s.Backlog().Routes[route].Waiting.Message, "payments arrive faster than they leave"))
-	case s.Backlog().IsUnwitnessed:
+	}
+	return nil
+}
+
+// checkWitnessed puts off a new key while a restore could lose its acceptance, or its refusal, unnoticed.
+func (s *Server) checkWitnessed() *refusal {
+	if s.Backlog().IsUnwitnessed {
 		return refuse(payments.Unavailable, "", "%v; repeat the same request", store.ErrUnwitnessed)
 	}
 	return nil

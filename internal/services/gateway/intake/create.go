@@ -14,6 +14,9 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
+// dailyRefusals bounds what an API key can cost by being refused, at about 25 MB and 84,000,000 gas of notes a day.
+const dailyRefusals = 100_000
+
 type createInput struct {
 	Key     string `header:"Idempotency-Key" doc:"Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each, and none once it has been refused."`
 	RawBody []byte
@@ -102,12 +105,12 @@ func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (s
 	route := routeOf(request)
 	submission := store.Submission{
 		Payment: store.Payment{Key: key, Route: route, Request: request, Caller: caller.Name},
-		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas)},
+		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
 	}
-	if refused := cmp.Or(checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(route, now)); refused != nil {
+	if refused := cmp.Or(s.checkWitnessed(), checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(route, now)); refused != nil {
 		submission.Refusal = refused
 	}
 	return submission, nil

@@ -57,7 +57,7 @@ func TestNoPaymentIsTakenLongAfterTheLastLink(t *testing.T) {
 		isRefusedAfter := func(wait time.Duration) bool {
 			time.Sleep(wait)
 			must.NoError(t, s.Refresh(ctx))
-			return s.checkRoom(store.Instant, time.Now()) != nil
+			return s.checkWitnessed() != nil
 		}
 		must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: "first", Route: store.Instant}}}))
 		if isRefusedAfter(time.Minute) || !isRefusedAfter(2*time.Minute) {

@@ -15,6 +15,8 @@ import (
 type Spending struct {
 	Amount protocol.Amount `json:",omitzero"` // from the treasury
 	Gas    uint64          `json:",omitzero"` // for customers' orders
+	// Refusals counts the keys that were refused. Each takes a row for ever, and gas for its note.
+	Refusals int `json:",omitzero"`
 }
 
 // Submission asks for a payment. Accept sets its Seq, ID and Created.
@@ -34,7 +36,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, the submission's Refusal or a *RefusedError. No payment has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, ErrManyRefusals, the submission's Refusal or a *RefusedError. No payment has been stored for it.
 	Err error
 }
 

@@ -15,25 +15,26 @@ func noteFormat(c *coder, n *note) { c.array(n[:]) }
 // SaveNotes stores what some lost links have noted, which are newest first. It may be repeated.
 func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error {
 	var rows []row
+	var refused []int64
 	isTaken := map[int64]bool{}
 	for _, link := range links {
-		for logged := range slices.Chunk(link.Notes, len(note{})) {
-			if len(logged) < len(note{}) {
-				continue
-			}
-			for _, id := range [...]int64{short(logged), short(note(logged).orderMark())} {
+		ids, others := splitNotes(link.Notes)
+		refused = append(refused, ids...)
+		for _, n := range others {
+			for _, id := range [...]int64{short(n[:]), short(n.orderMark())} {
 				if !isTaken[id] {
 					isTaken[id] = true
-					rows = append(rows, row{[]int64{id, int64(link.Block)}, encodeRow(noteFormat, (*note)(logged))})
+					rows = append(rows, row{[]int64{id, int64(link.Block)}, encodeRow(noteFormat, &n)})
 				}
 			}
 		}
 	}
-	if len(rows) == 0 {
+	if len(rows)+len(refused) == 0 {
 		return nil
 	}
 	return s.write(ctx, func(t *session) error {
-		t.state.HasNotes = true
+		t.restoreRefusals(refused)
+		t.state.HasNotes = t.state.HasNotes || len(rows) > 0
 		t.insert("gateway_notes", rows, "ON CONFLICT (id) DO UPDATE SET block = excluded.block, body = excluded.body WHERE excluded.block > gateway_notes.block")
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 
 // A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, one that ends unpaid, or an orphan.
 // It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark, or an orphan's textMark.
+// The note of a refused key has only the first of those, and its fate.
 //
 // SECURITY: notes are public, so they do not say why a payment failed.
 type note [21]byte
@@ -36,6 +37,7 @@ const (
 	wasOwedOrphan
 	wasUnpaidOrphan
 	wasUnknownOrphan
+	wasRefused
 
 	// withKeysID is added for a payment without HasOwnID.
 	withKeysID = 0x80
@@ -112,10 +114,14 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 		t.exec("UPDATE gateway_unwitnessed SET batch = $2 WHERE seq = ANY($1)", seqs, batch)
 	}
 	orders, err := t.takeUnnoted(mostNotes - len(seqs))
-	if seqs = slices.Concat(seqs, orders); err != nil || len(seqs) == 0 {
+	if seqs = slices.Concat(seqs, orders); err == nil && len(seqs) > 0 {
+		notes, err = t.notesFor(seqs, len(seqs)-len(orders))
+	}
+	if err != nil {
 		return nil, err
 	}
-	return t.notesFor(seqs, len(seqs)-len(orders))
+	refused, err := t.takeRefusals(mostNotes - len(seqs))
+	return append(notes, refused...), err
 }
 
 // ShutOut takes in that a batch will never run, and asks for new notes in place of any that it has. It may be repeated.
@@ -125,7 +131,9 @@ func (s *Store) ShutOut(ctx context.Context, number int64) error {
 		if err != nil || len(b.Notes) == 0 {
 			return err
 		}
-		noted, err := t.selectPayments("id = ANY($1)", mapped(slices.Collect(slices.Chunk(b.Notes, len(note{}))), short))
+		refused, others := splitNotes(b.Notes)
+		t.askToNoteRefusals(refused...)
+		noted, err := t.selectPayments("id = ANY($1)", mapped(others, func(n note) int64 { return short(n[:]) }))
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"trestle.example/trestle/client/payments"
@@ -14,15 +16,22 @@ CREATE INDEX gateway_refusals_by_created ON gateway_refusals (created);
 `}
 
 // finalRefusalsMigration keeps those rows for ever. One whose column sent is not 0 is from before it, and does not have its cause.
+// It adds a table of the refusals that no batch has noted.
 var finalRefusalsMigration = migration{statements: `
 DROP INDEX gateway_refusals_by_created;
 ALTER TABLE gateway_refusals RENAME COLUMN name TO body;
+CREATE TABLE gateway_unnoted_refusals (id BIGINT PRIMARY KEY, body BYTEA NOT NULL);
 `}
+
+// ErrManyRefusals takes the place of a refusal that would pass its caller's Daily limit, and leaves the key free.
+var ErrManyRefusals = errors.New("this API key has had too many requests refused today (UTC), and the gateway records no more")
 
 // RefusedError answers every request whose key has been refused before. It has the first refusal.
 type RefusedError struct {
 	Code           payments.Code
 	Field, Message string
+
+	isOld bool // An earlier release stored it, and did not note it.
 }
 
 func (e *RefusedError) Error() string {
@@ -48,7 +57,7 @@ func (t *session) queueRefusals(found refusals, ids []int64) {
 			return err
 		}
 		if found[id] = new(RefusedError); sent != 0 {
-			*found[id] = RefusedError{payments.InvalidRequest, "idempotency_key", "one that the gateway's earlier release did not record"}
+			*found[id] = RefusedError{payments.InvalidRequest, "idempotency_key", "one that the gateway's earlier release did not record", true}
 			return nil
 		}
 		return decode(refusalFormat, body, found[id])
@@ -67,19 +76,83 @@ func (all refusals) check(c *candidate) error {
 // noteRefusal stores a candidate's error, if that tells its caller that the key is unpaid.
 func (t *session) noteRefusal(c *candidate, all refusals) {
 	err, saysLess := c.answer.Err, []error{ErrConflict, ErrOldKeysUnread, payments.QueueFull, payments.Unavailable}
-	if c.IsPublic || all.check(c) != nil || slices.ContainsFunc(saysLess, func(kind error) bool { return errors.Is(err, kind) }) {
+	refused, isRepeat := errors.AsType[*RefusedError](all.check(c))
+	if c.IsPublic || isRepeat && !refused.isOld || slices.ContainsFunc(saysLess, func(kind error) bool { return errors.Is(err, kind) }) {
 		return
 	}
+	spent := t.state.Spent[c.Caller]
+	if spent.Refusals++; c.Daily.Refusals != 0 && spent.Refusals > c.Daily.Refusals {
+		c.answer.Err = fmt.Errorf("%w; this one would be refused because: %s", ErrManyRefusals, err.Error())
+		return
+	}
+	put(&t.state.Spent, c.Caller, spent)
+	if !isRepeat {
+		refused = refusalOf(err)
+	}
+	id := short(c.ID[:])
+	all[id], refused.isOld = refused, false
+	t.insert("gateway_refusals", []row{t.refusalRow(id, refused)}, "ON CONFLICT (id) DO UPDATE SET sent = 0, body = excluded.body")
+	t.askToNoteRefusals(id)
+}
+
+func refusalOf(err error) *RefusedError {
 	refused := &RefusedError{Code: payments.InvalidRequest, Message: err.Error()}
 	switch given, isGiven := errors.AsType[*payments.Error](err); {
 	case isGiven:
-		*refused = RefusedError{given.Code, given.Field, given.Message}
+		*refused = RefusedError{Code: given.Code, Field: given.Field, Message: given.Message}
 	case errors.Is(err, ErrReferenceInUse):
 		refused.Code = payments.ReferenceInUse
 	case errors.Is(err, ErrLimit):
 		refused.Code = payments.LimitExceeded
 	}
-	id := short(c.ID[:])
-	all[id] = refused
-	t.insert("gateway_refusals", []row{{[]int64{id, 0, t.now}, encodeRow(refusalFormat, refused)}}, "")
+	return refused
+}
+
+func (t *session) refusalRow(id int64, refused *RefusedError) row {
+	return row{[]int64{id, 0, t.now}, encodeRow(refusalFormat, refused)}
+}
+
+// askToNoteRefusals has a later batch log some refused keys, so that they outlive the database.
+func (t *session) askToNoteRefusals(ids ...int64) {
+	if len(ids) > 0 {
+		t.noteUnwitnessed()
+		t.state.Unwitnessed.HasRefusals = true
+		t.insert("gateway_unnoted_refusals", mapped(ids, func(id int64) row { return row{[]int64{id}, []byte{}} }), "ON CONFLICT DO NOTHING")
+	}
+}
+
+// takeRefusals returns the notes of up to some number of refused keys.
+func (t *session) takeRefusals(most int) (notes []byte, _ error) {
+	if !t.state.Unwitnessed.HasRefusals || most == 0 {
+		return nil, nil
+	}
+	ids, err := column[int64](t, "SELECT id FROM gateway_unnoted_refusals ORDER BY id LIMIT $1", most)
+	t.exec("DELETE FROM gateway_unnoted_refusals WHERE id = ANY($1)", ids)
+	t.state.Unwitnessed.HasRefusals = len(ids) == most
+	for _, id := range ids {
+		one := note{12: byte(wasRefused)}
+		binary.BigEndian.PutUint64(one[:], uint64(id))
+		notes = append(notes, one[:]...)
+	}
+	return notes, err
+}
+
+func (n note) isRefusal() bool { return fate(n[12]) == wasRefused }
+
+// splitNotes returns the IDs of the keys that a batch logs as refused, and its notes of payments.
+func splitNotes(logged []byte) (refused []int64, others []note) {
+	for ; len(logged) >= len(note{}); logged = logged[len(note{}):] {
+		if one := note(logged); one.isRefusal() {
+			refused = append(refused, short(one[:]))
+		} else {
+			others = append(others, one)
+		}
+	}
+	return refused, others
+}
+
+// restoreRefusals stores the refusals that a recovery has read, unless the database has them.
+func (t *session) restoreRefusals(ids []int64) {
+	lost := &RefusedError{Code: payments.InvalidRequest, Field: "idempotency_key", Message: "one that the database has lost"}
+	t.insert("gateway_refusals", mapped(ids, func(id int64) row { return t.refusalRow(id, lost) }), "ON CONFLICT DO NOTHING")
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,5 +46,50 @@ func TestAKeyThatSchema12RefusedStaysRefusedUnlessItWasThenAccepted(t *testing.T
 		}), nil)
 		f.expectRefused(deposit("refused"), payments.InvalidRequest)
 		f.equal(f.accept(deposit("accepted"))[0].IsRepeat, true)
+
+		empty := f.afterLoss(nil) // This release has now said that the key will never be paid.
+		empty.expectRefused(deposit("refused"), payments.InvalidRequest)
+		f.is(empty.accept(deposit("accepted"))[0].Err, nil)
+	})
+}
+
+func overLimit(first, count int) (all []Submission) {
+	for i := range count {
+		all = append(all, deposit(fmt.Sprint("over ", first+i)))
+		all[i].Daily.Amount = 1
+	}
+	return all
+}
+
+func TestEachRefusalIsNotedOnceUnlessItsBatchIsShutOut(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		const count = mostNotes + 1
+		f.accept(overLimit(0, count)...)
+		f.is(f.ShutOut(f.Context(), f.sealEmpty().Number), nil)
+		empty := f.afterLoss(nil)
+		for _, answer := range empty.accept(overLimit(0, count)...) {
+			if _, isRepeat := errors.AsType[*RefusedError](answer.Err); !isRepeat {
+				f.Fatalf("a refused key gets %v", answer.Err)
+			}
+		}
+		f.accept(overLimit(0, count)...)
+		f.equal(len(f.sealEmpty().Notes), 0)
+	})
+}
+
+func TestAFloodOfRefusalsIsBoundedForEachCaller(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		flood := overLimit(0, 4)
+		for i := range flood {
+			flood[i].Daily.Refusals = 2
+		}
+		flood[3].Caller = "another"
+		for i, answer := range f.accept(flood...) {
+			f.is(answer.Err, []error{ErrLimit, ErrLimit, ErrManyRefusals, ErrLimit}[i])
+		}
+		f.equal(len(f.sealEmpty().Notes), 3*len(note{}))
+		f.expectRefused(flood[0], payments.LimitExceeded)
+		flood[2].Daily.Amount = 0
+		f.is(f.accept(flood[2])[0].Err, nil)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Witness is the ledger whose links vouch for the database. A link is stored before it is signed, so a database that knows the
-// ledger's last link has all that was committed before it. Acceptances, failures and cancellations leave no other trace outside.
+// ledger's last link has all that was committed before it. Acceptances, refusals, failures and cancellations leave no other trace outside.
 const Witness = protocol.Brindle
 
 // Ending is the reason of a payment that is shown as queued, because a restore could still undo its end unnoticed.
@@ -36,9 +36,10 @@ var witnessMigration = migration{
 
 // unwitnessed is the part of the state that says what the Witness lacks.
 type unwitnessed struct {
-	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether an end has yet to be noted.
-	Since   int64 `json:",omitzero"`
-	HasEnds bool  `json:",omitzero"`
+	// Since is the time of the first commit that no sealed link follows, or 0.
+	Since int64 `json:",omitzero"`
+	// HasEnds and HasRefusals say whether one of those has yet to be noted.
+	HasEnds, HasRefusals bool `json:",omitzero"`
 	// HeldSince is the earliest time in gateway_unwitnessed, or 0.
 	HeldSince int64 `json:",omitzero"`
 }
@@ -171,7 +172,7 @@ func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
 type Lack struct {
 	// Unlinked is the age of the first commit that no sealed link follows.
 	Unlinked time.Duration
-	// HasEnds and HasOrders say whether such payments have yet to be noted.
+	// HasEnds and HasOrders say whether such payments have yet to be noted. A refusal counts as an end.
 	HasEnds, HasOrders bool
 	// Held is the age of the first end that cannot be shown.
 	Held time.Duration
@@ -186,7 +187,7 @@ func (t *session) lack() Lack {
 	}
 	lacking := t.state.Unwitnessed
 	return Lack{
-		Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince),
+		Unlinked: age(lacking.Since), HasEnds: (lacking.HasEnds || lacking.HasRefusals) && t.store.needsWitness, Held: age(lacking.HeldSince),
 		HasOrders: t.state.Unnoted != unnoted{},
 	}
 }

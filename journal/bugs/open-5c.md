@@ -1,0 +1,16 @@
+Status: open
+Test: go test ./internal/services/gateway/recovery -run TestARefusalOfTheLastMoments
+
+# A refusal that no block has logged yet is lost with the database
+
+**What it takes.** The database loses commits that it had confirmed, which a synchronous standby prevents. A key was refused in the last two or three seconds before that, or the last two minutes if the treasury could not send.
+Its caller pays under a new key, and the refused request comes again, against the runbook or from a proxy. Both are paid, unless they share a `ledger_reference` or an order.
+
+**Attempt.** [open-5b](open-5b.md) cut the window from the whole age of the backup to those seconds. Two designs for the rest were worked through, and not built:
+
+| Design | Why not |
+| --- | --- |
+| Answer only once the note is final, as for a failure | That takes 3 to 12 blocks, and a client gives an attempt 5 s. One refused row would hold up its whole batch. A first refusal would often arrive as a `repeat`, on which a payroll takes its next key, without end |
+| Take such a request, and fail it | It is right, but every caller would learn of a limit from a later status, and the queue would hold what no limit had let in |
+
+**Way out.** Replicate synchronously. After a loss, do not send refused requests again.
