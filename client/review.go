@@ -83,6 +83,21 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 	})
 }
 
+// TextsPaidIn returns the transfers that a sender made under texts in one block of a direction's source, by the texts' hashes.
+func (c *Client) TextsPaidIn(ctx context.Context, direction protocol.Direction, from common.Address, block uint64) (map[common.Hash]Payment, error) {
+	return read(ctx, c, func(both views) (map[common.Hash]Payment, error) {
+		source, p := both[direction.Source()], page{fromOwnQueued, from, block, block}
+		found, err := source.pages.get(ctx, p, func() (logged, error) { return source.readPage(ctx, p) })
+		paid := map[common.Hash]Payment{}
+		for used, one := range found.payments {
+			if _, _, isNumbered := protocol.SplitRef(used.ref); !isNumbered && used.owner == from {
+				paid[used.ref] = *one.payment
+			}
+		}
+		return paid, err
+	})
+}
+
 // lookUpPaidFirst is lookUp in two round trips. It asks for a text's seven or more twins only if the text is not paid,
 // which spares the nodes most of the work of following payments.
 func (v *view) lookUpPaidFirst(ctx context.Context, asked []claim) ([]claim, error) {

@@ -38,3 +38,18 @@ A payer now counts only for the references that it had, so next month's file nee
 - An upgrade: 47ddc915's gateway had a payroll of 30 rows whose run was killed, a refused key, an instant text that was paid and five that were queued. With the new programs, the file was refused until it named the treasury, and each row was then paid once.
   The key stayed refused, the paid text could not be deposited, and the five failed unpaid.
 - Three sample files were saved in about 60 ways each, and no amount was misread. `75,103` before a column of notes is refused even where references count up, as it was before.
+
+## A second reading
+
+| Changed check | Verdict |
+| --- | --- |
+| The tests of the searches, and of the user's word | They went with their code. The searches had also covered two things that no test replaced: a changed payer, which now has an expected failure ([open-1b](bugs/open-1b.md)), and a forgotten `--earlier-payer` ([open-1c](bugs/open-1c.md)) |
+| Files that name their payer, in the lab's tests and stories | As strict. The story `payroll` is stricter |
+| The story `repeats`, and the scripts of pay-2 and gate-1 | As strict for what can still be asked. They also demand the refusal |
+| Samples such as `7,007`, which now have cents | Weaker by design, since those files are now refused. [open-6b](bugs/open-6b.md) counts such files |
+| The lists for `--refs-from` | Stricter: more lines must be refused |
+
+The flag `--earlier-payer` has since become a column, in the tests and the story too. The sample `7,50` before a note must now be refused ([open-6c](bugs/open-6c.md)).
+
+On the real programs, a takeover that 47ddc915 had begun with `--earlier-payer-stopped` was refused until the file named both accounts and the first had cancelled. Each row was then paid once, and a copy on a third machine paid nothing.
+Three files were saved in 184 ways, and no amount or recipient was misread.

@@ -21,7 +21,6 @@ import (
 // paying is a run of a payroll, as the flags describe it.
 type paying struct {
 	gateway                  gatewayFlags
-	earlier                  []string
 	burn, yes, dryRun, check bool
 	areNew                   bool
 	newSince                 time.Time
@@ -46,7 +45,6 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 	flags := command.Flags()
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, for a file whose column direction says payouts")
 	p.gateway.register(command, "pay from the treasury of")
-	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began: it must have paid or cancelled every row")
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows for whose recipients the file had other rows before")
 	registerNewSince(flags, &p.newSince, "what is unpaid")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
@@ -75,13 +73,6 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	options.Archive = w.archive()
 	if p.burn {
 		options.Payer.Direction = protocol.Payouts
-	}
-	for _, text := range p.earlier {
-		address, err := protocol.ParseAddress(text)
-		if err != nil {
-			return usageError(fmt.Errorf("--earlier-payer: %w", err))
-		}
-		options.Earlier = append(options.Earlier, address)
 	}
 	if options.Rows, err = payroll.Load(path); err != nil {
 		return err

@@ -11,4 +11,4 @@ Test: go test ./internal/tools/payroll -run 'TestAFileThatNamesNoPayer|TestARowT
 
 **Test.** They fail without the check of the column, and without that of the cancellation. In the original case the file without a payer is refused twice, and the one with a payer pays 900.
 
-**Cost.** Every payroll needs a column. A change of payer needs the first one's key. A copy in which somebody has changed the column is another payroll: [open-1b](open-1b.md).
+**Cost.** Every payroll needs a column. A change of payer needs the first one's key. A copy in which somebody has changed the column is paid again: [open-1b](open-1b.md).

@@ -1,9 +1,13 @@
-Status: limit
-Test: go test ./internal/tools/payroll -run TestAnotherPayerIsRefusedUnlessTheFirstIsNamed
+Status: open
+Test: go test ./internal/tools/payroll -run TestACopyWhosePayerWasChanged
 
 # A copy of a payroll that names another payer is paid again on a machine with no record of the first
 
-**What it takes.** Somebody changes the column `payer` or `direction` of a file that has been run, against the manual, or adds the column with the wrong account to a file that 47ddc915 began. The new run has neither the file's results nor that machine's archive.
+**What it takes.** Somebody changes the column `payer` of a file that has been run and names no `earlier_payer`, or gives a file that 47ddc915 began the wrong account. The new run has neither the file's results nor that machine's archive.
+A gateway's old `paid_elsewhere` stops such a run only until the retention has passed, since a pruned payment has no reason.
 
-**Why it stays.** That copy is the same bytes as another company's own payroll with equal rows, and the ends keep references by payer. The deleted search found the first payer only if its transfer was in a block and among the last 1,000,000.
-The same account's other direction is still found, by its references. Only ends that record a row across all payers can close the rest.
+**Why it is a bug.** It pays twice, and 47ddc915's search caught the case in which the first payment was in a recent block.
+
+**Attempt.** The part that needed no mistake in the file is closed: see [open-1c](open-1c.md). The same account's other direction is found by its references.
+The rest cannot be closed on today's ends. The copy is the same bytes as another company's own payroll with equal rows, the ends keep references by payer, and no node shows another's queue ([wallet-1b](wallet-1b.md)).
+Ends that record a row across all payers close it.

@@ -11,4 +11,4 @@ Test: go test ./internal/tools/payroll -run TestARowWhoseReferenceAndAmountHaveB
 
 **Test.** It fails without the fix.
 
-**Cost.** A payroll that keeps its file name needs the flag for each new period, even if every amount differs. What no run can notice is [open-8b](open-8b.md).
+**Cost.** A payroll that keeps its file name needs the flag for each new period, even if every amount differs. What no run can notice is [open-8c](open-8c.md).

@@ -1,8 +1,15 @@
-Status: limit
-Test: go test ./internal/tools/payroll -run TestARowUnderAnotherReferenceIsPaidOnlyByChoice
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestTheLedgerShowsAChangedReference
 
-# A changed reference is a new payment where nothing records the old one
+# A changed reference was paid again on a machine without the earlier results
 
-**What it takes.** A file with another name in which every reference is clearly new, or a changed reference on a machine without the earlier results. Or a program that calls the contracts itself has paid an unclean spelling that the file does not have.
+**Found by** a second reading of this entry, which had called it a limit because the ledger has only a text's hash. But the ledger also has the recipient and the amount, and a run sends its rows together.
 
-**Why it stays.** The first is the same bytes as next month's payroll. To refuse it would have users pass `--new-payments` every month, and so disarm the checks that do tell. In the others, the ledger has only the hash of a text that the run does not know.
+**Fix.** If a file has unpaid rows, and paid ones that no local record shows, the run reads what else the payer sent under texts in the blocks of the paid ones. A text that the file lacks counts as a row that it has lost.
+An unpaid row for that recipient then needs `--new-payments`, as in [open-8](open-8.md).
+
+**A wrong first try** read each transaction's receipt, which nodes drop sooner than logs. The look-up of the paid rows has needed those blocks' logs already.
+
+**Test.** It fails without the fix, by both routes.
+
+**Cost.** At most one query for each such block. A payment of another payroll to the same recipient in the same block needs the flag too. What no block shows is [open-8c](open-8c.md).

@@ -15,4 +15,4 @@ Other rows can only add doubt. A quotation mark at the comma, or an address in i
 **Cost.** A whole amount of up to 250 before a cell of three digits must be written `80.00`, unless a reference or an address ends the row.
 Three things are still read as CSV says, since refusing them would refuse ordinary files ([repay-6](repay-6.md)): `900,101` where the bridge carries less than that, `2,500` in a row that then has no reference, and `900,40` before a column of numbers.
 
-**Since then.** `2,500` in a row that then has no reference is [refused too](open-6.md). `900,101` over the bridge's largest transfer has one reading. The rest is the limit [open-6b](open-6b.md).
+**Since then.** `2,500` in a row that then has no reference is [refused too](open-6.md). `900,101` over the bridge's largest transfer has one reading. The rest is the open bug [open-6b](open-6b.md).

@@ -117,7 +117,7 @@ func TestAPayrollThatIsKilledAndEditedPaysEachRowOnce(t *testing.T) {
 		elsewhere := filepath.Join(t.TempDir(), "copy.csv")
 		w.must(os.WriteFile(elsewhere, resavedPayroll(payer, edited), 0o600))
 		for _, path := range []string{path, elsewhere} {
-			w.trestle(append([]string{"pay", path, "--yes"}, routes[1-i]...)...).Expect(2, "another payer", "--earlier-payer")
+			w.trestle(append([]string{"pay", path, "--yes"}, routes[1-i]...)...).Expect(2, "another payer", "earlier_payer")
 		}
 		t.Log(pay(path, "--yes").Expect(0, fmt.Sprint(len(edited), " paid")))
 

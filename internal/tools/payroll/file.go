@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 
@@ -13,7 +12,6 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/sheet"
-	"trestle.example/trestle/protocol"
 )
 
 // The limits of a file.
@@ -124,39 +122,10 @@ func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	err := cmp.Or(ofCells, ofRecipient, ofAmount, ofReference)
+	_, ofEarlier := table.named.earlierIn(line)
+	err := cmp.Or(ofCells, ofRecipient, ofAmount, ofReference, ofEarlier)
 	for _, shared := range table.settings {
 		err = cmp.Or(err, shared.check(line))
 	}
 	return row, err
-}
-
-// namedPayer reads the columns payer and direction. One counts if any of its cells is an address or a direction, since a file may use the name for something else.
-func namedPayer(table *sheet.Table, lines []sheet.Row) (_ *Payer, settings []setting) {
-	find := func(column int, counts func(string) bool) string {
-		at := table.Optional(columnNames[column])
-		for _, line := range lines {
-			if text := strings.ToLower(strings.TrimSpace(line.Cell(at))); counts(text) {
-				settings = append(settings, setting{columnNames[column], text, at, line.Number})
-				return text
-			}
-		}
-		return ""
-	}
-	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
-	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), cmp.Or(protocol.Direction(find(directionColumn, isDirection)), protocol.Deposits)}
-	return &payer, settings
-}
-
-// setting is a cell that speaks for the whole file.
-type setting struct {
-	name, text  string
-	column, row int
-}
-
-func (s setting) check(line sheet.Row) error {
-	if cell := strings.TrimSpace(line.Cell(s.column)); cell != "" && !strings.EqualFold(cell, s.text) {
-		return fmt.Errorf("its %s is not that of row %d, and a run has only one; split the file, or rename the column if it means something else", s.name, s.row)
-	}
-	return nil
 }

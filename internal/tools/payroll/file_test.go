@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/transfer"
 )
 
@@ -35,7 +36,7 @@ var savedForms = map[string]string{
 	"French tabs":       "\tamount\treference\trecipient\n\t1\u202f250,5\tJose\u0301\u00a01 \tANA\n\t7\t\u200b007\tBEN\n",
 	"Macintosh":         "recipient,amount,reference\rANA,1250.5,José 1\rBEN,7.00,007\r",
 	"typed":             "recipient, amount, reference\n ANA , 1250.500000, José 1,\n" + strings.ToLower(ben) + ", 7.0, 007,\n",
-	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50,\n007,BEN,7,50\n",
+	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50,\n007,BEN,7.00,50\n",
 	"a column left out": "reference,recipient,amount,note\nJosé 1,ANA,1250.50\n007,BEN,7,late\n",
 }
 
@@ -147,6 +148,7 @@ func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *
 		first + "office\nANA,a,2,500\nBEN,b,950,":                            true,
 		first + "bonus\nANA,a,2,500.00\nBEN,b,950.00,100.00":                 true,
 		first + "note\nANA,a,12,50\nBEN,b,13,75":                             true,
+		first + "note\nANA,a,12,50\nBEN,b,13.75,":                            true,
 		"recipient,amount,reference,note\nANA,2,500,a":                       true,
 		first + "note\nANA,a,2,500.00\nBEN,b,1200,4711":                      true,
 		first + "office\nANA,a,2, 500\nBEN,b,950,2027-01-15":                 true,
@@ -184,6 +186,7 @@ func TestAReferenceThatMayBeTheRestOfItsAmountIsRefusedWithBothReadings(t *testi
 		"ANA,900,1\nBEN,800,2\nBEN,2,500": "row 4: 2,500 may be one amount",
 		"ANA,2500,50":                     "one amount, 2500.50, or the amount 2500 with 50",
 		"ANA,2500,50\nBEN,950.00,wage":    "one amount, 2500.50",
+		"ANA,2500,5\nBEN,950.00,wage":     "one amount, 2500.5",
 
 		"ANA,2.00,500": "", "ANA,2,\"500\"": "", "ANA,900,7": "", "ANA,20,1001\nBEN,30,4711": "", "ANA,900,101\nBEN,800,305": "",
 		"ANA,20,102\nBEN,30,101\nBEN,40,104\nANA,50,105": "", "ANA,20,001\nBEN,30,002": "", "ANA,900,9\nBEN,800,10\nANA,700,11": "",
@@ -196,6 +199,16 @@ func TestAReferenceThatMayBeTheRestOfItsAmountIsRefusedWithBothReadings(t *testi
 				t.Errorf("%q gives %v", text, err)
 			}
 		}
+	}
+}
+
+func TestNoCutAmountIsPaidShort(t *testing.T) {
+	for _, text := range []string{"recipient,reference,amount,hours\nANA,a,900,40\n", header + "ANA,900,5\n", header + "ANA,2,500\nBEN,900,501\n"} {
+		var found error
+		if rows, err := load(t, text); err == nil {
+			found = fmt.Errorf("it pays %s", rows[0].Amount)
+		}
+		knownbug.Expect(t, "open-6b", "it pays", found)
 	}
 }
 

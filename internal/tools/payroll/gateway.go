@@ -185,14 +185,14 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 	return err
 }
 
-// requestsAtOnce bounds what is asked of a gateway row by row.
+// requestsAtOnce bounds what is asked one by one.
 const requestsAtOnce = 4
 
-func forEach(ctx context.Context, rows []*Row, ask func(context.Context, *Row) error) error {
+func forEach[T any](ctx context.Context, all []T, ask func(context.Context, T) error) error {
 	requests, asking := errgroup.WithContext(ctx)
 	requests.SetLimit(requestsAtOnce)
-	for i := 0; i < len(rows) && asking.Err() == nil; i++ {
-		requests.Go(func() error { return ask(asking, rows[i]) })
+	for i := 0; i < len(all) && asking.Err() == nil; i++ {
+		requests.Go(func() error { return ask(asking, all[i]) })
 	}
 	return cmp.Or(requests.Wait(), ctx.Err())
 }
@@ -218,7 +218,7 @@ func otherSenderIn(text string) common.Address {
 
 // isAnothersRow reports whether a payment has failed because of an account whose references the run does not look up.
 func isAnothersRow(row *Row, payment *payments.Payment) bool {
-	return payment.Reason.Code == "paid_elsewhere" && !slices.Contains(row.run.Earlier, otherSenderIn(payment.Reason.Message))
+	return payment.Reason.Code == "paid_elsewhere" && !slices.Contains(row.named.earlier, otherSenderIn(payment.Reason.Message))
 }
 
 func (g *gateway) note(row *Row, payment *payments.Payment) {
@@ -228,7 +228,7 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 		row.Detail = "the gateway's " + payment.ID + cancelledDetail
 	}
 	if isAnothersRow(row, payment) { // SECURITY: the row has not failed, and must not be paid another way.
-		row.setAside(row.Detail)
+		row.setAside(row.Detail + ". In place of that flag, put the address in a column earlier_payer")
 	} else if isUnpaid(payment.Status) {
 		row.Result = Failed
 	} else if payment.Status.Ended() || payment.Status == payments.Owed {

@@ -111,7 +111,7 @@ func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
 		}
 		rows := fmt.Sprintf("%s,900,2027-01 ana\n%s,800,2027-01 ben\n%s,700,2027-01 cy\n", to(1), to(2), to(3))
 		o.refuses(rows, "another payer")
-		o.Earlier = []common.Address{clerk.Address()}
+		o.earlier = []common.Address{clerk.Address()}
 		o.refuses(rows, "may still pay it")
 		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("2027-01 ben"), client.Text("2027-01 cy")))
 		o.refuses(strings.Replace(rows, "-01 cy", "-1 cy", 1), `was "2027-01 cy"`)

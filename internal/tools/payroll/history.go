@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -55,7 +56,18 @@ type payment struct {
 	amount    protocol.Amount
 }
 
-type goneRow struct{ reference, path string }
+// goneRow has a reference if it is from some results, and otherwise an amount.
+type goneRow struct {
+	reference, path string
+	amount          protocol.Amount
+}
+
+func (g *goneRow) name() string {
+	if g.reference == "" {
+		return "of " + g.amount.String()
+	}
+	return strconv.Quote(g.reference)
+}
 
 // of returns a payer's record, which is empty if it is unknown.
 func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &record{}) }
@@ -123,7 +135,7 @@ func (h historyReader) add(from origin) error {
 			h.departed = append(h.departed, &old)
 		}
 		if !isSame && h.isDue[old.Recipient] {
-			was := &goneRow{old.Reference, path}
+			was := &goneRow{reference: old.Reference, path: path}
 			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
 				h.spellings.add(old.Recipient, was)
 			}

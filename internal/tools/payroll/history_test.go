@@ -28,7 +28,7 @@ func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
 		o.refuses(wages(0, 5), "another payer")
 		o.Payer.Direction = protocol.Deposits
 		o.useGateway(1_000)
-		o.refuses(wages(2, 3), "--earlier-payer "+clerk.Address().Hex())
+		o.refuses(wages(2, 3), clerk.Address().Hex()+" in a column earlier_payer")
 		o.Path = filepath.Join(filepath.Dir(original), "wages (2).csv")
 		o.refuses(wages(0, 5), "wages.results.csv shows another payer")
 
@@ -37,12 +37,12 @@ func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
 		o.moveToAnotherFolder()
 		must.Get(o.plan("ANA,5,wage 0000001\n")) // Another company may use the same references.
 
-		o.Path, o.Earlier = original, []common.Address{clerk.Address()}
+		o.Path, o.earlier = original, []common.Address{clerk.Address()}
 		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("wage 0000003"), client.Text("wage 0000004")))
 		o.pay(wages(0, 5))
 		o.expectSent(5)
 		o.pay(wages(3, 2))
-		o.Earlier = nil
+		o.earlier = nil
 		o.refuses(wages(3, 2), "wages.results.csv shows another payer")
 		written(o.t, results, "notes")
 		o.refuses(wages(3, 2), "cannot be read")
@@ -52,7 +52,7 @@ func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
 func TestARowThatAReorgTakesFromAnEarlierPayerIsNotPaidByTheNext(t *testing.T) {
 	inOffice(t, func(o *office) {
 		must.Get(o.Bridge.Send(o.ctx, gatewaytest.Treasury, client.Deposit(common.HexToAddress(ana), 5*dollar, "a")))
-		o.Earlier = []common.Address{gatewaytest.Treasury.Address()}
+		o.earlier = []common.Address{gatewaytest.Treasury.Address()}
 		finish := o.start("ANA,5,a\n")
 		time.Sleep(time.Second)
 		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(1, false) })

@@ -179,7 +179,7 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 		return Outcome{Result: Cancelled, Payer: payer, Detail: "its reference is cancelled; to pay it, give it a new one", isFinal: use.Final}
 	}
 	paid := use.Payment
-	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, isFinal: use.Final, isInstant: paid.Instant}
+	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, block: paid.Block, isFinal: use.Final, isInstant: paid.Instant}
 	switch {
 	case paid.To != row.Recipient || paid.Amount != row.Amount:
 		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"

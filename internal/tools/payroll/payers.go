@@ -16,11 +16,21 @@ import (
 // errNoPayer says what to add to a file, and who has run it, if its results show that.
 func errNoPayer(path string) error {
 	earlier := "If it has been run before, on any machine, that must be the account that ran it, or rows would be paid twice"
+	var runners []Payer
+	var before []string
 	_ = readResults(ResultsPath(path), false, func(old Row) { // They only add a hint.
-		if old.Reference != "" && old.Result != earlierPayment {
-			earlier = fmt.Sprintf("%s shows that %s has run it", ResultsPath(path), old.Payer)
+		if old.Result == earlierPayer && !slices.Contains(before, old.Address.Hex()) {
+			before = append(before, old.Address.Hex())
+		} else if old.Reference != "" && old.Result != earlierPayment && !slices.Contains(runners, old.Payer) {
+			runners = append(runners, old.Payer)
 		}
 	})
+	if i := slices.IndexFunc(runners, func(p Payer) bool { return !slices.Contains(before, p.Address.Hex()) }); i >= 0 {
+		earlier = fmt.Sprintf("%s shows that %s has run it", ResultsPath(path), runners[i])
+	}
+	if len(before) > 0 {
+		earlier += ". It also needs a column earlier_payer, with " + strings.Join(before, " and ")
+	}
 	return refuse("the file does not name its payer. Add a column payer with the address of the one account that pays it, "+
 		"which through a gateway is the treasury. For burns, also add a column direction with the word payouts.\n%s", earlier)
 }
@@ -30,7 +40,7 @@ func (r *Run) checkNamed() error {
 	switch named := *r.Rows[0].named; {
 	case named.Address != r.Payer.Address:
 		return refuse("the file names another payer: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
-			"Run it as that payer. To hand it over, cancel its unpaid rows with that account's key, change the column payer, and add --earlier-payer %[1]s",
+			"Run it as that payer. To hand it over, cancel its unpaid rows with that account's key, change the column payer, and put %[1]s in a column earlier_payer",
 			named.Address, r.Payer.Address)
 	case named.Direction != r.Payer.Direction:
 		return refuse("the file's rows are %s, and this run would make %s. Burns need both --burn and a column direction with the word payouts",
@@ -46,7 +56,7 @@ func (r *Run) checkPayers(h *history) error {
 		isSelf := payer == r.Payer || payer == r.Payer.opposite() && !h.payers[payer].isActive
 		if !isSelf && !slices.Contains(r.earlier, payer) {
 			return refuse("%s shows another payer for this file: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
-				"Finish it as that payer, or add --earlier-payer %s", h.payers[payer].source, payer, r.Payer, payer.Address)
+				"Finish it as that payer, or put %s in a column earlier_payer", h.payers[payer].source, payer, r.Payer, payer.Address)
 		}
 	}
 	return nil

@@ -15,12 +15,13 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
 // takeOver makes a key the payer, in place of the present one.
 func (o *office) takeOver(key client.Key) {
-	o.Earlier = []common.Address{o.Payer.Address}
+	o.earlier = []common.Address{o.Payer.Address}
 	o.Payer.Address, o.Route = key.Address(), Direct(o.Bridge, key)
 }
 
@@ -75,6 +76,47 @@ func TestARowPassesToAnotherPayerOnlyOnceTheLedgerHasCancelledIt(t *testing.T) {
 	})
 }
 
+func TestACopyOfAFileThatWasHandedOverPaysNoRowAgainOnAnotherMachine(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\nBEN,6,b\n"
+		o.pay("ANA,5,a\n")
+		o.cancelAs(clerk, protocol.Deposits, "b")
+		o.takeOver(gatewaytest.Treasury)
+		o.pay(rows)
+		copied := written(o.t, filepath.Join(o.t.TempDir(), "copy.csv"), string(must.Get(os.ReadFile(o.Path))))
+		options := Options{Bridge: o.Bridge, Path: copied, Rows: must.Get(Load(copied)), Payer: o.Payer, Route: o.Route, Archive: o.t.TempDir(), Say: o.Say}
+		must.NoError(o.t, must.Get(Plan(o.ctx, options)).Pay(o.ctx))
+		o.expectSent(2)
+
+		_, err := Load(written(o.t, o.Path, header+rows))
+		expectRefusal(o.t, err, fmt.Sprintf("shows that %s has run it. It also needs a column earlier_payer, with %s", o.Payer, clerk.Address()))
+	})
+}
+
+func TestTheHintNamesTheAccountThatTookAFileOver(t *testing.T) {
+	path := written(t, filepath.Join(t.TempDir(), "wages.csv"), header+"ANA,5,a\nBEN,6,b\n")
+	written(t, ResultsPath(path), "reference,recipient,amount,result,payer,direction\na,ANA,5,pending,BEN,deposits\nb,BEN,6,paid,ANA,deposits\n,,,earlier_payer,ANA,deposits\n")
+	_, err := Load(path)
+	expectRefusal(t, err, "shows that "+ben+" (deposits) has run it")
+}
+
+func TestAFileMayNameSeveralEarlierPayers(t *testing.T) {
+	rows := must.Get(load(t, "Earlier Payer,"+header+"BEN,ANA,5,a\n,ANA,5,b\nANA,ANA,5,c\nBEN,ANA,5,d\n"))
+	if got := fmt.Sprint(rows[0].named.earlier); got != expand("[BEN ANA]") {
+		t.Errorf("it names %s", got)
+	}
+	_, err := load(t, "earlier_payer,"+header+"1.2E+47,ANA,5,a\n")
+	expectRefusal(t, err, "row 2: its earlier_payer")
+}
+
+func TestACopyWhosePayerWasChangedIsRefusedOnAMachineWithNoRecord(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		o.useGateway(1_000)
+		knownbug.Expect(o.t, "open-1b", "paid again", o.paysAgain("ANA,5,a\n"))
+	})
+}
+
 func TestAStoppedRunThatTookOverFromAnotherPayerCarriesOn(t *testing.T) {
 	inOffice(t, func(o *office) {
 		const rows = "ANA,5,a\nBEN,6,b\n"
@@ -107,7 +149,7 @@ func TestAnotherPayerTakesTheNextMonthWithoutAnyCancellation(t *testing.T) {
 		o.useGateway(1_000)
 		o.pay("ANA,5,January\n")
 		o.takeOver(clerk)
-		o.Earlier, o.NewPayments = nil, true
+		o.earlier, o.NewPayments = nil, true
 		o.pay("ANA,5,February\n")
 		o.pay("ANA,5,February\n")
 		o.refuses("ANA,5,January\nANA,5,February\n", "shows another payer")
@@ -134,8 +176,8 @@ func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
 		}
 
 		o.pay(row, Pending)
-		o.refuses(row, "or add --earlier-payer "+clerk.Address().Hex())
-		o.Earlier = []common.Address{clerk.Address()}
+		o.refuses(row, clerk.Address().Hex()+" in a column earlier_payer")
+		o.earlier = []common.Address{clerk.Address()}
 		o.pay(row)
 		o.expectSent(1)
 	})

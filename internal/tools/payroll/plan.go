@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/gofrs/flock"
 
 	"trestle.example/trestle/client"
@@ -24,9 +23,6 @@ type Options struct {
 	Rows   []*Row // as Load returned them; the run updates their outcomes
 	Payer  Payer
 	Route  Route
-	// Earlier are other accounts whose payments of the rows count, in either direction. They must have cancelled all other rows.
-	// The payer's own stands for its other direction.
-	Earlier []common.Address
 	// NewPayments is the user's word that a row is another payment, even if the payroll has lost a row for its recipient.
 	NewPayments bool
 	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
@@ -83,7 +79,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	for _, row := range r.Rows {
 		row.run = &r.Options
 	}
-	for _, address := range r.Earlier {
+	for _, address := range r.Rows[0].named.earlier {
 		for _, direction := range protocol.Directions {
 			if payer := (Payer{address, direction}); payer != r.Payer && !slices.Contains(r.earlier, payer) {
 				r.earlier = append(r.earlier, payer)

@@ -29,6 +29,9 @@ const removed Result = "removed"
 // earlierPayment marks a line that only keeps a row's departure on record. Its amount is in its detail, so that it adds to no sum.
 const earlierPayment Result = "earlier_payment"
 
+// earlierPayer marks a line that has only a payer.
+const earlierPayer Result = "earlier_payer"
+
 const amountDetail = "it was for "
 
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
@@ -65,7 +68,7 @@ func (r *Run) results() []byte {
 		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
 	}
 	for _, payer := range r.earlier {
-		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
+		lines.add(departure{}, "", "", "", "", string(earlierPayer), payer.Address.Hex(), string(payer.Direction), "", "", "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()

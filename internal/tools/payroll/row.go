@@ -58,7 +58,7 @@ type Row struct {
 
 	run            *Options // nil in a line of results
 	spelling       string   // the reference as the file has it
-	named          *Payer   // by the file
+	named          *payers  // by the file
 	large          *pair    // its amount and the next cell, if on some bridge they could be one amount
 	request        string   // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool     // a transaction, or a request that got no answer, may carry it
@@ -82,9 +82,10 @@ type Outcome struct {
 	// PaidOut is what arrived of a row that is Reduced, or came back of one that a wind-down has Refunded.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 
-	isFinal    bool // no reorg is expected to free its reference
-	isSetAside bool // it is pending, and this run neither offers it nor waits for it
-	isInstant  bool // it was paid on Brindle, without crossing the bridge
+	block      uint64 // that of Tx
+	isFinal    bool   // no reorg is expected to free its reference
+	isSetAside bool   // it is pending, and this run neither offers it nor waits for it
+	isInstant  bool   // it was paid on Brindle, without crossing the bridge
 }
 
 // hasEnded reports whether a run has nothing more to wait for.

@@ -32,12 +32,11 @@ func hidesRow(line sheet.Row, separator rune) bool {
 // SECURITY: that decides only whether a row is refused, and never what it pays. A cut at the thousands is excused only by references that count up.
 type shape struct {
 	*sheet.Table
-	named *Payer
+	named *payers
 	// settings are the cells that named comes from.
 	settings []setting
 
 	isRagged    bool // some row leaves out its last cells
-	isPadded    bool // some row ends with an empty cell
 	isNamedText bool // the name of the column after the amount says that it has texts
 	hasWords    bool // that column has some
 	hasNumbers  bool // it has one that cannot be the rest of an amount
@@ -57,10 +56,9 @@ var (
 func shapeOf(table *sheet.Table, lines []sheet.Row) *shape {
 	at, width := table.Columns[amountColumn], len(table.Header.Cells)
 	s := &shape{Table: table, isNamedText: nameOfTexts.MatchString(table.Header.Cell(at + 1))}
-	s.named, s.settings = namedPayer(table, lines)
+	s.named, s.settings = namedPayers(table, lines)
 	for _, line := range lines {
 		s.isRagged = s.isRagged || len(line.Cells) < width
-		s.isPadded = s.isPadded || len(line.Cells) >= width && line.IsEmptyFrom(width-1)
 		s.hasWords = s.hasWords || strings.ContainsFunc(line.Cell(at+1), unicode.IsLetter)
 		if number, err := strconv.ParseUint(strings.TrimSpace(line.Cell(at+1)), 10, 16); err == nil && number <= 1000 {
 			s.hasNumber[number] = true
@@ -171,13 +169,13 @@ func (s *shape) looksCut(line sheet.Row) bool {
 	case (s.isRagged || len(line.Cells) > len(s.Header.Cells) || s.Header.Cell(at+1) == "") && twoNumbers.MatchString(line.Cell(at)+","+line.Cell(at+1)):
 		return true
 	case !s.isWholeIfJoined(line):
-		mayBeCents := splitAtCents.MatchString(joined) && len(strings.TrimSpace(line.Cell(at+1))) > 1 && (isText || !s.hasNumbers)
+		mayBeCents := splitAtCents.MatchString(joined) && (isText || len(strings.TrimSpace(line.Cell(at+1))) > 1 && !s.hasNumbers)
 		return s.mayLackReference(line) && (mayBeCents || strings.Contains(joined, ".") && splitAtThousands.MatchString(joined))
 	case splitAtCents.MatchString(joined) && s.Columns[referenceColumn] > at: // Under another reference, the mended row would be paid again.
 		wouldMisfit := s.Columns[referenceColumn] > at+1 && s.hasNumbers && !isText && strings.ContainsFunc(line.Cell(at+2), unicode.IsLetter)
 		return !s.countsRows && !wouldMisfit
 	case splitAtCents.MatchString(joined):
-		return !s.isPadded && isText && (s.isNamedText || !s.hasNumbers)
+		return isText && (s.isNamedText || !s.hasNumbers)
 	default:
 		return isText && splitAtThousands.MatchString(joined)
 	}

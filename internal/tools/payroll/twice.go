@@ -3,7 +3,13 @@ package payroll
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
 )
 
 // doubts finds the unpaid rows that have been paid in another way, or still may be.
@@ -16,13 +22,57 @@ func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, 
 	if err != nil {
 		return nil, err
 	}
+	if err := r.addLedgersRows(ctx, h, unpaid); err != nil {
+		return nil, err
+	}
 	open, err := r.stillOpen(ctx, h, unpaid)
 	return slices.Concat(lost, r.renamed(h, unpaid), open), err
 }
 
+// addLedgersRows stands in for the results of runs that this machine does not know. A block that paid some rows shows
+// what else those runs paid, though only with the hashes of the references.
+func (r *Run) addLedgersRows(ctx context.Context, h *history, unpaid []*Row) error {
+	if r.NewPayments || len(unpaid) == 0 {
+		return nil
+	}
+	type place struct {
+		Payer
+		block uint64
+	}
+	places := map[place]bool{}
+	for _, row := range r.Rows {
+		if _, isKnown := h.of(row.Payer).rows[row]; !isKnown && row.block != 0 && !row.isInstant {
+			places[place{row.Payer, row.block}] = true
+		}
+	}
+	if len(places) == 0 {
+		return nil
+	}
+	isRow := make(map[common.Hash]bool, len(r.Rows))
+	for _, row := range r.Rows {
+		for _, text := range append(row.otherSpellings(), row.Reference) {
+			isRow[client.Text(text).Ref()] = true
+		}
+	}
+	var mu sync.Mutex
+	return forEach(ctx, slices.Collect(maps.Keys(places)), func(ctx context.Context, at place) error {
+		return r.patiently(ctx, func() error {
+			paid, err := r.Bridge.TextsPaidIn(ctx, at.Direction, at.Address, at.block)
+			mu.Lock()
+			defer mu.Unlock()
+			for ref, p := range paid {
+				if !isRow[ref] && h.dropped[p.To] == nil {
+					h.dropped[p.To] = &goneRow{path: "transaction " + p.Tx.Hex(), amount: p.Amount}
+				}
+			}
+			return err
+		})
+	})
+}
+
 // renamed finds the unpaid rows that may be earlier rows under new references, which the ledger would pay again.
 func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
-	if len(h.spellings)+len(h.payments) == 0 {
+	if len(h.spellings)+len(h.payments)+len(h.dropped) == 0 {
 		return nil
 	}
 	own := h.of(r.Payer)
@@ -38,8 +88,8 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 		} else if old := h.payments[payment{row.Recipient, row.Amount}]; old != nil {
 			doubt = fmt.Sprintf("%s has its recipient and amount under the reference %q; restore that, or add --new-payments if this is another payment", old.path, old.reference)
 		} else if old := h.dropped[row.Recipient]; old != nil {
-			doubt = fmt.Sprintf("%s has a row for its recipient, %q, that the file has lost; if this row corrects that one, restore the reference, "+
-				"and if it is another payment, add --new-payments", old.path, old.reference)
+			doubt = fmt.Sprintf("%s has a row for its recipient, %s, that the file has lost; if this row corrects that one, restore the reference, "+
+				"and if it is another payment, add --new-payments", old.path, old.name())
 		}
 		if doubt != "" {
 			problems = append(problems, Problem{row.Number, doubt})

@@ -1,8 +1,10 @@
 package payroll
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -82,6 +85,32 @@ func TestARowUnderAnotherReferenceIsPaidOnlyByChoice(t *testing.T) {
 	})
 }
 
+func TestTheLedgerShowsAChangedReferenceToAMachineWithNoRecord(t *testing.T) {
+	byBothRoutes(t, func(o *office) {
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\nBEN,6,rent\n") })
+		o.refuses("ANA,5,a\nBEN,6,rent for May\n", "has a row for its recipient, of 6, that the file has lost")
+		must.Get(o.plan("ANA,5,a\nBEN,6,rent\nBEN,7,bonus\n"))
+		o.NewPayments = true
+		o.pay("ANA,5,a\nBEN,6,rent for May\n")
+		o.expectSent(3)
+	})
+}
+
+// paysAgain returns an error if a file is not refused, and has an unpaid row.
+func (o *office) paysAgain(rows string) error {
+	if run, err := o.plan(rows); err == nil && slices.ContainsFunc(run.Rows, isPending) {
+		return errors.New("a paid row would be paid again")
+	}
+	return nil
+}
+
+func TestAChangedReferenceIsNoticedThoughItsBlockPaidNoOtherRow(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.elsewhere(o.Options, func() { o.pay("BEN,6,rent\n") })
+		knownbug.Expect(o.t, "open-8c", "paid again", o.paysAgain("BEN,6,rent for May\n"))
+	})
+}
+
 func TestResultsThatASpreadsheetHasFormattedStillShowARenamedRow(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay("ANA,5,a\n")
@@ -149,10 +178,10 @@ func TestTheResultsKeepARemovedRowForAsLongAsItMayBePaid(t *testing.T) {
 		o.abandon("BEN,6,b\n")
 		first := o.Options
 		o.useGateway(1_000)
-		o.Archive, o.Earlier = o.t.TempDir(), []common.Address{clerk.Address()}
+		o.Archive, o.earlier = o.t.TempDir(), []common.Address{clerk.Address()}
 		o.refuses("ANA,5,a\nBEN,6,b\n", "row 2: "+first.Payer.String()+" may still pay it")
 
-		o.Options = first
+		o.Options, o.earlier = first, nil
 		o.Halt(protocol.Ashgrove, false)
 		o.pay("BEN,6,b\n")
 		o.pay("BEN,6,b\n")
@@ -170,7 +199,7 @@ func TestARowThatACopyCorrectsIsStillTheEarlierPayers(t *testing.T) {
 		o.moveToAnotherFolder()
 		o.useGateway(1_000)
 		must.Get(o.plan("ANA,6,b\n")) // Two payers may number their rows alike.
-		o.Earlier = []common.Address{first.Address}
+		o.earlier = []common.Address{first.Address}
 		o.refuses("ANA,5,a\nANA,7,b\n", "row 3: "+first.String()+" may still pay it")
 	})
 }

@@ -44,6 +44,7 @@ type office struct {
 	treasury *gatewaytest.Payer
 	daily    *protocol.Amount // the limit of the next gateway's API key
 	named    *Payer           // by the next run's file, if that is not its payer
+	earlier  []common.Address // by that file
 	isHeld   atomic.Bool
 	said     strings.Builder
 }
@@ -110,9 +111,13 @@ func (o *office) plan(rows string) (*Run, error) {
 	}
 	options := o.Options
 	named := cmp.Or(o.named, &o.Payer)
-	text := []byte("payer,direction," + header)
+	text := []byte("earlier_payer,payer,direction," + header)
+	var earlier string
+	if len(o.earlier) > 0 {
+		earlier = o.earlier[0].Hex()
+	}
 	for line := range strings.Lines(rows) {
-		text = fmt.Appendf(text, "%s,%s,%s", named.Address, named.Direction, line)
+		text = fmt.Appendf(text, "%s,%s,%s,%s", earlier, named.Address, named.Direction, line)
 	}
 	options.Rows = must.Get(Load(written(o.t, o.Path, string(text))))
 	run, err := Plan(o.ctx, options)

@@ -11,7 +11,7 @@ const LONGEST_RUN_MS = 300_000
 /** All six decimals, since three would be ambiguous. */
 const exactly = ({ amount }) => (amount / UNIT).toFixed(6)
 const table = (rows, header, separator, cells) =>
-  [['payer', 'direction', ...header], ...rows.map((row) => [...row.named, ...cells(row)])].map((row) => `${row.join(separator)}\r\n`).join('')
+  [['payer', 'direction', 'earlier_payer', ...header], ...rows.map((row) => [...row.named, ...cells(row)])].map((row) => `${row.join(separator)}\r\n`).join('')
 
 /** Ways in which a spreadsheet saves the same rows. */
 export const SAVED_AS = {
@@ -48,16 +48,15 @@ export class Payroll {
   add = (count, options) => this.rows.push(...this.draft(count, options))
   loseResults = () => rmSync(this.results, { force: true })
 
-  /** Saves the rows in a new order, names the `payer`, and runs the command. It is killed when `signal` aborts. */
-  async run({ rows = this.rows, flags = this.flags, as = 'plain', payer = this.payer, signal } = {}) {
+  /** Saves the rows in a new order, names the `payer` and any `earlierPayer`, and runs the command. It is killed when `signal` aborts. */
+  async run({ rows = this.rows, flags = this.flags, as = 'plain', payer = this.payer, earlierPayer, signal } = {}) {
     const shuffled = rows.map((row) => [Math.random(), row]).sort(([a], [b]) => a - b)
-    const named = [payer.address, this.ledger === 'brindle' ? 'payouts' : 'deposits']
+    const named = [payer.address, this.ledger === 'brindle' ? 'payouts' : 'deposits', earlierPayer ?? '']
     writeFileSync(this.file, SAVED_AS[as](shuffled.map(([, row]) => ({ ...row, named }))))
     const args = ['pay', this.file, '--yes', ...(this.ledger === 'brindle' ? ['--burn'] : []), ...flags]
     const { result, ...times } = await timed(() => this.network.run(args, LONGEST_RUN_MS, signal))
     const results = existsSync(this.results) ? parseCsv(readFileSync(this.results, 'utf8')) : []
     const [amounts, said] = [rows.map(({ amount }) => amount), `${result.stdout}${result.stderr}`.slice(-1000)]
-    const earlierPayer = flags.find((_, i) => flags[i - 1] === '--earlier-payer')
     this.record.payrolls.push({ name: this.name, isDry: flags.includes('--dry-run'), earlierPayer, ...times, code: result.code, said, amounts, results })
     return result
   }

@@ -54,17 +54,17 @@ async function tryMistakes(stage, deposits, other, viaGateway) {
   await expectExit(stage, 'a dry run shows the totals', 0, /unpaid/, mistakes.run({ rows: [good], flags: [...mistakes.flags, '--dry-run'] }))
 
   const asOther = { flags: mistakes.flags }
-  await expectExit(stage, 'another key does not pay the file again', 2, /earlier-payer/, deposits.run(asOther))
+  await expectExit(stage, 'another key does not pay the file again', 2, /earlier_payer/, deposits.run(asOther))
   deposits.loseResults()
-  await expectExit(stage, 'nor does a gateway, without the results', 2, /earlier-payer/, deposits.run({ flags: viaGateway }))
+  await expectExit(stage, 'nor does a gateway, without the results', 2, /earlier_payer/, deposits.run({ flags: viaGateway }))
   const [first, ...rest] = deposits.rows
   await expectExit(stage, 'a paid row cannot be changed', 2, /row \d+/, deposits.run({ rows: [{ ...first, amount: first.amount + UNIT }, ...rest] }))
   deposits.add(20, { payer: other })
-  const flags = [...asOther.flags, '--earlier-payer', deposits.payer.address]
-  await expectExit(stage, 'another key takes no row that the first may still pay', 2, /may still pay/, deposits.run({ flags, payer: other }))
+  const handedOver = { ...asOther, payer: other, earlierPayer: deposits.payer.address }
+  await expectExit(stage, 'another key takes no row that the first may still pay', 2, /may still pay/, deposits.run(handedOver))
   const cancel = ['cancel', 'deposit', ...deposits.rows.slice(-20).flatMap(({ text }) => ['--ref', text]), ...deposits.flags]
   await expectExit(stage, 'the first key cancels the unpaid rows', 0, /cancelled/, stage.network.run(cancel, 120_000))
-  await expectExit(stage, 'another key finishes the file with `--earlier-payer`', 0, /paid/, deposits.finish({ flags, payer: other }))
+  await expectExit(stage, 'another key finishes the file that names the first', 0, /paid/, deposits.finish(handedOver))
 }
 
 export default {

@@ -9,6 +9,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -29,6 +30,22 @@ func TestAStoredInstantPaymentWithATextIsMadeOnlyIfItWasInABatch(t *testing.T) {
 		w.await(time.Minute, payments.Failed, "invalid_reference", queued...)
 		w.succeed(w.accept(invoice(payments.Standard, "b"))...)
 		w.expectSent(protocol.Deposits, 1)
+	})
+}
+
+func TestATextInAnOldInstantBatchThatHasYetToRunIsNotDepositedToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sealed := w.sealInstant("a")
+		c, _ := w.Connect()
+		defer c.Close()
+		_, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "a"))
+		w.start("a")
+		w.succeed(sealed...)
+		var found error
+		if err == nil {
+			found = errors.New("both ledgers have paid the text")
+		}
+		knownbug.Expect(w, "open-2b", "both ledgers", found)
 	})
 }
 

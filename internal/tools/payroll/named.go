@@ -1,0 +1,71 @@
+package payroll
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/protocol"
+)
+
+// payers are the accounts that a file names.
+//
+// SECURITY: they are in the file and in no flag, so that every copy of it meets the same references.
+type payers struct {
+	Payer
+	// earlier are other accounts whose payments of the rows count, in either direction. They must have cancelled all other rows.
+	// The payer's own stands for its other direction.
+	earlier       []common.Address
+	earlierColumn int
+}
+
+// namedPayers reads the columns payer, direction and earlier_payer. One of the first two counts if any of its cells is an address or a direction, since a file may use the name for something else.
+func namedPayers(table *sheet.Table, lines []sheet.Row) (_ *payers, settings []setting) {
+	find := func(column int, counts func(string) bool) string {
+		at := table.Optional(columnNames[column])
+		for _, line := range lines {
+			if text := strings.ToLower(strings.TrimSpace(line.Cell(at))); counts(text) {
+				settings = append(settings, setting{columnNames[column], text, at, line.Number})
+				return text
+			}
+		}
+		return ""
+	}
+	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
+	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), cmp.Or(protocol.Direction(find(directionColumn, isDirection)), protocol.Deposits)}
+	named := &payers{Payer: payer, earlierColumn: max(table.Optional("earlier_payer"), table.Optional("earlier payer"), table.Optional("earlier-payer"))}
+	isListed := map[common.Address]bool{{}: true}
+	for _, line := range lines {
+		if address, _ := named.earlierIn(line); !isListed[address] { // parseRow reports the error.
+			named.earlier, isListed[address] = append(named.earlier, address), true
+		}
+	}
+	return named, settings
+}
+
+// earlierIn returns the zero address for an empty cell.
+func (p *payers) earlierIn(line sheet.Row) (address common.Address, err error) {
+	if cell := strings.TrimSpace(line.Cell(p.earlierColumn)); cell != "" {
+		if address, err = protocol.ParseAddress(cell); err != nil {
+			return common.Address{}, fmt.Errorf("its earlier_payer: %w", err)
+		}
+	}
+	return address, nil
+}
+
+// setting is a cell that speaks for the whole file.
+type setting struct {
+	name, text  string
+	column, row int
+}
+
+func (s setting) check(line sheet.Row) error {
+	if cell := strings.TrimSpace(line.Cell(s.column)); cell != "" && !strings.EqualFold(cell, s.text) {
+		return fmt.Errorf("its %s is not that of row %d, and a run has only one; split the file, or rename the column if it means something else", s.name, s.row)
+	}
+	return nil
+}

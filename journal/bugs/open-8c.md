@@ -1,0 +1,12 @@
+Status: open
+Test: go test ./internal/tools/payroll -run TestAChangedReferenceIsNoticedThoughItsBlock
+
+# A changed reference is paid again where nothing ties it to the old one
+
+**What it takes.** Somebody changes the reference of a row that has been run, against the manual. Either the machine has no record of that run, and the row is still on its way or shares its block with no row that the file still has.
+Or the file has another name, and every reference is clearly new. A program that calls the contracts itself can also have paid an unclean spelling that no client guesses.
+
+**Attempt.** [open-8b](open-8b.md) closed the case in which a block ties the rows together. Here the file, the machine and the ledger are the same as for next month's payroll with equal wages, so a run must refuse both or pay both.
+To refuse would have users pass `--new-payments` every month, which also turns off the checks that can tell.
+
+**Way out.** Never change a reference, and keep the results with the file.
