@@ -15,6 +15,8 @@ While the treasury has sent nothing for two minutes, a new key gets 503 in place
 **The objection** was that an API key could spend the treasury's gas by being refused. It could already do that with payments of a millionth, which fail and are noted.
 Each API key may now have 100,000 keys refused in a day, and then gets 429, which claims nothing. That also bounds the rows, which any API key could add without end.
 
+**A wrong first try** left the code out of the note. The gateway's simulation then failed in 7 seeds of 40, since a sound request was called `invalid_request`.
+
 **Test.** The first fails without the notes. The run on the real programs is in [final-refusals.md](../final-refusals.md).
 
-**Cost.** About 840 gas for a refusal, and at most one empty transaction. A restored refusal has lost its cause. The refusals of the last seconds are [open-5c](open-5c.md).
+**Cost.** About 840 gas for a refusal, and at most one empty transaction. A restored refusal has its code, which is therefore public, and no details. The refusals of the last seconds are [open-5c](open-5c.md).

@@ -15,11 +15,11 @@ func noteFormat(c *coder, n *note) { c.array(n[:]) }
 // SaveNotes stores what some lost links have noted, which are newest first. It may be repeated.
 func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error {
 	var rows []row
-	var refused []int64
+	var refused []note
 	isTaken := map[int64]bool{}
 	for _, link := range links {
-		ids, others := splitNotes(link.Notes)
-		refused = append(refused, ids...)
+		refusals, others := splitNotes(link.Notes)
+		refused = append(refused, refusals...)
 		for _, n := range others {
 			for _, id := range [...]int64{short(n[:]), short(n.orderMark())} {
 				if !isTaken[id] {

@@ -11,7 +11,7 @@ import (
 
 // A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, one that ends unpaid, or an orphan.
 // It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark, or an orphan's textMark.
-// The note of a refused key has only the first of those, and its fate.
+// The note of a refused key has only the first of those, its fate, and the number of its code.
 //
 // SECURITY: notes are public, so they do not say why a payment failed.
 type note [21]byte

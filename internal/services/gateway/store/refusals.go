@@ -92,7 +92,7 @@ func (t *session) noteRefusal(c *candidate, all refusals) {
 	id := short(c.ID[:])
 	all[id], refused.isOld = refused, false
 	t.insert("gateway_refusals", []row{t.refusalRow(id, refused)}, "ON CONFLICT (id) DO UPDATE SET sent = 0, body = excluded.body")
-	t.askToNoteRefusals(id)
+	t.askToNoteRefusals(refusalNote(id, refused.Code))
 }
 
 func refusalOf(err error) *RefusedError {
@@ -112,38 +112,45 @@ func (t *session) refusalRow(id int64, refused *RefusedError) row {
 	return row{[]int64{id, 0, t.now}, encodeRow(refusalFormat, refused)}
 }
 
+// notedCodes are numbered in notes, so a new one goes last. The first stands for any other.
+var notedCodes = []payments.Code{payments.InvalidRequest, payments.LimitExceeded, payments.ReferenceInUse, payments.OrderExpired}
+
+func refusalNote(id int64, code payments.Code) note {
+	n := note{12: byte(wasRefused), 13: byte(max(slices.Index(notedCodes, code), 0))}
+	binary.BigEndian.PutUint64(n[:], uint64(id))
+	return n
+}
+
 // askToNoteRefusals has a later batch log some refused keys, so that they outlive the database.
-func (t *session) askToNoteRefusals(ids ...int64) {
-	if len(ids) > 0 {
+func (t *session) askToNoteRefusals(notes ...note) {
+	if len(notes) > 0 {
 		t.noteUnwitnessed()
 		t.state.Unwitnessed.HasRefusals = true
-		t.insert("gateway_unnoted_refusals", mapped(ids, func(id int64) row { return row{[]int64{id}, []byte{}} }), "ON CONFLICT DO NOTHING")
+		t.insert("gateway_unnoted_refusals", mapped(notes, func(n note) row { return row{[]int64{short(n[:])}, n[:]} }), "ON CONFLICT DO NOTHING")
 	}
 }
 
 // takeRefusals returns the notes of up to some number of refused keys.
-func (t *session) takeRefusals(most int) (notes []byte, _ error) {
+func (t *session) takeRefusals(most int) ([]byte, error) {
 	if !t.state.Unwitnessed.HasRefusals || most == 0 {
 		return nil, nil
 	}
-	ids, err := column[int64](t, "SELECT id FROM gateway_unnoted_refusals ORDER BY id LIMIT $1", most)
-	t.exec("DELETE FROM gateway_unnoted_refusals WHERE id = ANY($1)", ids)
-	t.state.Unwitnessed.HasRefusals = len(ids) == most
-	for _, id := range ids {
-		one := note{12: byte(wasRefused)}
-		binary.BigEndian.PutUint64(one[:], uint64(id))
-		notes = append(notes, one[:]...)
+	notes, err := column[[]byte](t, "SELECT body FROM gateway_unnoted_refusals ORDER BY id LIMIT $1", most)
+	if err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(notes, func(n []byte) bool { return len(n) != len(note{}) }) {
+		return nil, errCorrupt
 	}
-	return notes, err
+	t.exec("DELETE FROM gateway_unnoted_refusals WHERE id = ANY($1)", mapped(notes, short))
+	t.state.Unwitnessed.HasRefusals = len(notes) == most
+	return slices.Concat(notes...), nil
 }
 
-func (n note) isRefusal() bool { return fate(n[12]) == wasRefused }
-
-// splitNotes returns the IDs of the keys that a batch logs as refused, and its notes of payments.
-func splitNotes(logged []byte) (refused []int64, others []note) {
+// splitNotes returns a batch's notes of refusals, and those of payments.
+func splitNotes(logged []byte) (refused, others []note) {
 	for ; len(logged) >= len(note{}); logged = logged[len(note{}):] {
-		if one := note(logged); one.isRefusal() {
-			refused = append(refused, short(one[:]))
+		if one := note(logged); fate(one[12]) == wasRefused {
+			refused = append(refused, one)
 		} else {
 			others = append(others, one)
 		}
@@ -152,7 +159,9 @@ func splitNotes(logged []byte) (refused []int64, others []note) {
 }
 
 // restoreRefusals stores the refusals that a recovery has read, unless the database has them.
-func (t *session) restoreRefusals(ids []int64) {
-	lost := &RefusedError{Code: payments.InvalidRequest, Field: "idempotency_key", Message: "one that the database has lost"}
-	t.insert("gateway_refusals", mapped(ids, func(id int64) row { return t.refusalRow(id, lost) }), "ON CONFLICT DO NOTHING")
+func (t *session) restoreRefusals(notes []note) {
+	t.insert("gateway_refusals", mapped(notes, func(n note) row {
+		code := notedCodes[int(n[13])%len(notedCodes)]
+		return t.refusalRow(short(n[:]), &RefusedError{Code: code, Message: string(code) + ", whose details the database has lost"})
+	}), "ON CONFLICT DO NOTHING")
 }

@@ -68,7 +68,7 @@ func TestEachRefusalIsNotedOnceUnlessItsBatchIsShutOut(t *testing.T) {
 		f.is(f.ShutOut(f.Context(), f.sealEmpty().Number), nil)
 		empty := f.afterLoss(nil)
 		for _, answer := range empty.accept(overLimit(0, count)...) {
-			if _, isRepeat := errors.AsType[*RefusedError](answer.Err); !isRepeat {
+			if again, isRepeat := errors.AsType[*RefusedError](answer.Err); !isRepeat || again.Code != payments.LimitExceeded {
 				f.Fatalf("a refused key gets %v", answer.Err)
 			}
 		}
