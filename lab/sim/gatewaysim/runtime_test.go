@@ -23,7 +23,9 @@ var serial = []edit{
 	{"runtime2.go", "\twaitReasonSyncCondWait:          true,", "waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 }
 
-// repeatable takes the machine's randomness and its clock out of maps, selects, timers, mutexes and the scheduler.
+const contextFile = "../context/context.go"
+
+// repeatable takes the machine's randomness and its clock out of maps, selects, timers, mutexes, contexts and the scheduler.
 var repeatable = []edit{
 	{"rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { b.draws += 0x9e3779b97f4a7c15; x := (b.draws ^ b.draws>>30) * 0xbf58476d1ce4e5b9; x = (x ^ x>>27) * 0x94d049bb133111eb; return x ^ x>>31 }"},
 	{"synctest.go", "type synctestBubble struct {", "type synctestBubble struct { draws uint64"},
@@ -32,6 +34,16 @@ var repeatable = []edit{
 	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
 	{"sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
 	{"proc.go", "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if false {"},
+	// A map of over eight pointers is in the order of their addresses' hashes, so a context cancels its children by age instead.
+	{contextFile, "children map[canceler]struct{}", "born int; children map[canceler]int"},
+	{contextFile, "p.children = make(map[canceler]struct{})", "p.children = make(map[canceler]int)"},
+	{contextFile, "p.children[child] = struct{}{}", "p.born++; p.children[child] = p.born"},
+	{contextFile, "for child := range c.children {", `var byAge []canceler
+		for child := range c.children {
+			byAge = append(byAge, child)
+			for i := len(byAge) - 1; i > 0 && c.children[byAge[i-1]] > c.children[child]; i-- { byAge[i-1], byAge[i] = child, byAge[i-1] }
+		}
+		for _, child := range byAge {`},
 }
 
 // build compiles this package's tests on a runtime with those edits, and with any of the product. It changes no file: the edits
