@@ -157,6 +157,12 @@ func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 		if err != nil {
 			return err
 		}
+		// A withheld order may still await a link, which masks its end. Its event must then wait too.
+		held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = $1", p.Seq)
+		if err != nil {
+			return err
+		}
+		t.isReview = len(held) > 0
 		n, _ := notes.of(p)
 		_, err = t.restore(p, n.fate(p))
 		return err

@@ -95,3 +95,21 @@ func TestAnOrderThatIsJudgedAgainAfterALossEndsAsItDid(t *testing.T) {
 		f.equal(backup.get("cancelled").Status, payments.Cancelled)
 	})
 }
+
+func TestARecoveredEndHasNoEventWhileItIsShownAsQueued(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		path := f.TempDir() + "/backup.db"
+		backup, withheld := replicaOf(f.TB, path), order("withheld")
+		for _, one := range []*fixture{f, backup} {
+			one.RequireWitness()
+			one.accept(withheld)
+			ok(one.Cancel(f.Context(), IDOf("withheld")))
+		}
+		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: Cancelling}})
+		recovering := replicaOf(f.TB, path)
+		f.is(recovering.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
+		f.is(recovering.EndRecovered(f.Context(), IDOf("withheld")), nil)
+
+		f.equal(len(ok(backup.Events(f.Context(), 0, 10))) > 0, backup.get("withheld").Status == payments.Cancelled)
+	})
+}
