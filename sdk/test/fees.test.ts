@@ -7,14 +7,14 @@ import type { Head } from '../src/reading/head.ts'
 import type { Attempts, Job, Step } from '../src/transactions/job.ts'
 import { KeyNonces } from '../src/transactions/key.ts'
 
-/** Returns the last tip that a key offers, in gwei, when 100 blocks that use so many percent of their gas leave its transaction out. */
-async function tipAfterBlocks(percent: number): Promise<number> {
+/** Returns the last tip that a key offers, in gwei, when 100 blocks that use so much of their gas leave its transaction out. */
+async function tipAfterBlocks(gasUsed: number, gasLimit: number): Promise<number> {
   let tip = 0n
   const answers: Record<string, (params: unknown[]) => unknown> = {
     eth_maxPriorityFeePerGas: () => toHex(parseGwei('1')),
     eth_getBalance: () => toHex(parseEther('1')),
     eth_getTransactionCount: ([, block]) => toHex(block === 'pending' && tip > 0n ? 1 : 0),
-    eth_getBlockByHash: () => ({ gasUsed: toHex(percent), gasLimit: toHex(100) }),
+    eth_getBlockByHash: () => ({ gasUsed: toHex(gasUsed), gasLimit: toHex(gasLimit) }),
     eth_sendRawTransaction: ([signed]) => {
       tip = parseTransaction(signed as Hex).maxPriorityFeePerGas ?? 0n
       return zeroHash
@@ -38,7 +38,8 @@ async function tipAfterBlocks(percent: number): Promise<number> {
 }
 
 test('a fee stops rising in blocks with room, and not in full ones', async () => {
-  const [withRoom, full] = [await tipAfterBlocks(10), await tipAfterBlocks(90)]
+  const [withRoom, full] = [await tipAfterBlocks(100_000, 1_000_000), await tipAfterBlocks(900_000, 1_000_000)]
   assert.ok(withRoom >= 17 && withRoom <= 26, `it tips ${withRoom} gwei`)
   assert.equal(full, 500)
+  assert.equal(await tipAfterBlocks(20_000, 40_000), 500, 'a half-full block has no room for a larger transaction')
 })

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
@@ -28,9 +30,9 @@ func mostTip(ledger ethrpc.Client, maxFee *big.Int) *big.Int {
 	return maxFee
 }
 
-// isOverbid reports whether a block that left out a transaction with that tip shows that more would not help. A fee buys a place
-// ahead of others, and a block with room has turned nobody away for their place. See journal/bugs/field-1.md.
-func isOverbid(tip, going *big.Int, block ethrpc.Header) bool {
+// isOverbid reports whether a block that left out a transaction shows that a higher tip would not help. A fee buys a place
+// ahead of others, and a block with room for it has turned nobody away for their place. See journal/bugs/field-1.md.
+func isOverbid(tx *types.Transaction, going *big.Int, block ethrpc.Header) bool {
 	enough := new(big.Int).Mul(going, big.NewInt(overbidFactor))
-	return block.MaxGas > 0 && !block.IsFull() && tip.Cmp(enough.Add(enough, block.BaseFee)) >= 0
+	return !block.IsFull() && block.Gas+tx.Gas() <= block.MaxGas && tx.GasTipCapIntCmp(enough.Add(enough, block.BaseFee)) >= 0
 }

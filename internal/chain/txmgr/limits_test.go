@@ -16,19 +16,20 @@ import (
 // No tip gets the transaction into a block, until the end. The going tip and the base fee are 1 gwei.
 func TestAFeeRisesOnlyWhileThatMayHelp(t *testing.T) {
 	for name, c := range map[string]struct {
-		gasUsed           uint64 // of 100
+		gasUsed, maxGas   uint64 // in thousands; the transaction has 90
 		isUrgent, isAlone bool
 		least, most       int64 // in gwei
 	}{
-		"blocks with room":           {gasUsed: 10, least: 17, most: 26},
-		"full blocks":                {gasUsed: 90, least: 500, most: 500},
-		"a pause":                    {gasUsed: 10, isUrgent: true, least: 500, most: 500},
-		"full blocks of a lone node": {gasUsed: 90, isAlone: true, least: 31, most: 32},
-		"a pause through that":       {gasUsed: 90, isAlone: true, isUrgent: true, least: 500, most: 500},
+		"blocks with room":                      {gasUsed: 100, maxGas: 1_000, least: 17, most: 26},
+		"full blocks":                           {gasUsed: 900, maxGas: 1_000, least: 500, most: 500},
+		"half-full blocks that it does not fit": {gasUsed: 80, maxGas: 160, least: 500, most: 500},
+		"a pause":                               {gasUsed: 100, maxGas: 1_000, isUrgent: true, least: 500, most: 500},
+		"full blocks of a lone node":            {gasUsed: 900, maxGas: 1_000, isAlone: true, least: 31, most: 32},
+		"a pause through that":                  {gasUsed: 900, maxGas: 1_000, isAlone: true, isUrgent: true, least: 500, most: 500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onPool(t, func(t *testing.T, p *pool) {
-				p.leastTip, p.gasUsed, p.maxGas, p.isAlone = 1_000*gwei, c.gasUsed, 100, c.isAlone
+				p.leastTip, p.gasUsed, p.maxGas, p.isAlone = 1_000*gwei, c.gasUsed*1_000, c.maxGas*1_000, c.isAlone
 				var isExplained atomic.Bool
 				job := p.job("pay")
 				job.IsUrgent, job.Trouble = c.isUrgent, func(err error) { isExplained.Store(errors.Is(err, txmgr.ErrLeftOut)) }

@@ -168,7 +168,7 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, w
 		}
 		switch isOutbid = !offersEnough(s.tx, market, head.BaseFee); {
 		case wait == waitsItsTurn:
-		case wait == passedOver && isOverbid(s.tx.GasTipCap(), market.tip, head):
+		case wait == passedOver && isOverbid(s.tx, market.tip, head):
 			unraised = ErrLeftOut
 		default:
 			if isOutbid = true; s.floor == s.tx {

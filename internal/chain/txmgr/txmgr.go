@@ -338,7 +338,7 @@ func (s *Sender) BumpFee() {
 // StopOverbidding follows a head that left out the pending transaction with that nonce. It reports whether its price was not the
 // cause, and then takes later transactions back to the market rate.
 func (s *Sender) StopOverbidding(nonce uint64) bool {
-	is := isOverbid(s.Tip(nonce), s.tip, s.head)
+	is := s.offers[nonce] != nil && isOverbid(s.offers[nonce], s.tip, s.head)
 	if is {
 		s.premium = par
 	}

@@ -21,14 +21,14 @@ const goingTip = async ({ node }: Ledger) => minTip + (await estimateMaxPriority
 
 /**
  * Whether a block that left out a transaction shows that a higher fee would not help. A fee buys a place ahead of others, and a
- * block with room has turned nobody away for their place.
+ * block with room for it has turned nobody away for their place.
  */
-export async function isOverbid(ledger: Ledger, head: Head, { fees }: Price): Promise<boolean> {
+export async function isOverbid(ledger: Ledger, head: Head, { fees }: Price, gas: bigint): Promise<boolean> {
   const baseFee = head.baseFeePerGas ?? 0n
   const paid = min(fees.maxPriorityFeePerGas, fees.maxFeePerGas - baseFee)
   if (paid < overbidFactor * (await goingTip(ledger)) + baseFee) return false
   const { gasUsed, gasLimit } = await getBlock(ledger.node, { blockHash: head.hash })
-  return 4n * gasUsed < 3n * gasLimit
+  return 4n * gasUsed < 3n * gasLimit && gasUsed + gas <= gasLimit
 }
 
 /** What one nonce offers: the market's price, or more once an offer has proved too low. */

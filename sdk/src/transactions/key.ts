@@ -33,7 +33,7 @@ export class KeyNonces implements NonceOwner {
 
   #nonce?: number
   /** The last transaction with that nonce that the node took. */
-  #offer?: { signed: Hex; price: Price; block: bigint }
+  #offer?: { signed: Hex; price: Price; gas: bigint; block: bigint }
   #bid = new Bid()
   #refusals = 0
   /** The first nonce that no block has used, and the block at which this job first saw it. */
@@ -64,7 +64,11 @@ export class KeyNonces implements NonceOwner {
     if (!offer || this.#nonce === undefined) return true
     // No fee gets a transaction past the nonce before it, so one that waits its turn only has to keep up with the base fee.
     const isTooLow = this.#nonce === front ? waited >= patienceBlocks : offer.price.fees.maxFeePerGas < (head.baseFeePerGas ?? 0n)
-    if (isTooLow && head.number >= offer.block + patienceBlocks && !(await isOverbid(this.#ledger, head, offer.price))) {
+    if (
+      isTooLow &&
+      head.number >= offer.block + patienceBlocks &&
+      !(await isOverbid(this.#ledger, head, offer.price, offer.gas))
+    ) {
       this.#bid.outbid(offer.price)
       return true
     }
@@ -102,7 +106,7 @@ export class KeyNonces implements NonceOwner {
     }
     try {
       await this.#broadcast(signed)
-      this.#offer = { signed, price, block: head.number }
+      this.#offer = { signed, price, gas, block: head.number }
     } catch (error) {
       if (isOverFeeCap(error)) this.#bid.cut()
       // Another process may just have taken the nonce, and a later one is free.
