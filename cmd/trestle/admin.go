@@ -263,6 +263,7 @@ func (c *console) terms() *cobra.Command {
 	command.Flags().TextVar(&change.Minimum, "minimum", change.Minimum, "the least transfer, in `dollars`; 0 keeps the minimum")
 	command.Flags().StringVar(&fees, "fees-gwei", "", "each lane's fee in gwei of the ledger's native token, as `LANE0,LANE1,LANE2` (default: as now)")
 	command.Flags().StringVar(&recipient, "fee-recipient", "", "the `address` that collects the fees (default: as now)")
+	command.Flags().BoolVar(&change.Force, "force", false, "lower a fee although the end is paused or has been repaired")
 	command.MarkFlagsOneRequired("minimum", "fees-gwei", "fee-recipient")
 	return command
 }

@@ -15,6 +15,7 @@ No type, layout or stored form changes, and nor does any signature until a first
 **What no contract can refuse.** An owner's own `deposit`, `burn` or unlinked batch has the same hole. Its bytes are those of a new payment by a program that follows the docs, so an end must take both or neither.
 What it does commit to is the exact fee, so a gwei more shuts it out (`testAnotherFeeShutsThoseOut`). At first the runbook left that to the admin, who could forget it.
 Now `repair` raises the fees in the transaction that repairs that ledger, wherever a delivered transfer is missing from it, and `resume` requires the repair. The ledgers cannot tell a reorg from a theft, so only `--keep-fees` leaves it out.
+`terms` keeps the old fees from [coming back](old-terms.md). A repair that 47ddc915 has only scheduled gets the rise, after another timelock. One that it has executed needs the changelog's step, which `resume` does not check.
 A check in `resume` was considered instead. It needs the fees from before the pause, which only old state or an unbounded search of logs gives, and an admin who had forgotten would lose a second timelock.
 The clients' single payments also have a deadline of an hour, which is far less than a timelock.
 

@@ -541,3 +541,36 @@ func TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery(t *testing
 		}
 	}
 }
+
+// A change of the terms names every fee, so one that was scheduled before the incident would bring the old fees back.
+func TestNoChangeOfTermsLetsADroppedTransactionPayAgain(t *testing.T) {
+	t.Parallel()
+	w := newDeepWorld(t)
+	vault := w.ends[:1]
+	older := Terms{Minimum: 5, FeesGwei: &[protocol.Lanes]uint64{}}
+	w.schedule(theAdmin, SetTerms(vault, older))
+	w.dropDelivered(protocol.Deposits)
+	w.send(w.planRepair()...)
+	w.refuses(SetTerms(vault, older), "could pay again")
+	w.send(w.planResume()...)
+	w.refuses(SetTerms(vault, older), "could pay again")
+	w.refuses(SetTerms(vault, Terms{FeesGwei: &[protocol.Lanes]uint64{9, 0, 9}}), "could pay again")
+
+	w.carryOut(theAdmin, SetTerms(vault, Terms{Minimum: 5}))
+	w.carryOut(theAdmin, SetTerms(vault, Terms{FeesGwei: &[protocol.Lanes]uint64{1, 5, 9}}))
+	w.carryOut(theAdmin, SetTerms(vault, Terms{FeesGwei: &[protocol.Lanes]uint64{1, 2, 3}, Force: true}))
+	if fees := w.Status(protocol.Ashgrove).Terms.FeesGwei; fees != [protocol.Lanes]uint64{1, 2, 3} {
+		t.Errorf("the fees are %v", fees)
+	}
+}
+
+// The repair adds a gwei to the fees that it finds, so they must not fall by that much before it.
+func TestFeesFallFreelyOnlyOutsideAnIncident(t *testing.T) {
+	t.Parallel()
+	w := newDeepWorld(t)
+	for _, fee := range []uint64{3, 2} {
+		w.carryOut(theAdmin, SetTerms(w.ends, Terms{FeesGwei: &[protocol.Lanes]uint64{fee, fee, fee}}))
+	}
+	w.OnBoth(endpoint.PackPause())
+	w.refuses(SetTerms(w.ends, Terms{FeesGwei: &[protocol.Lanes]uint64{1, 1, 1}}), "could pay again")
+}

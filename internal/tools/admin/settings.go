@@ -167,6 +167,8 @@ type Terms struct {
 	Minimum      protocol.Amount
 	FeesGwei     *[protocol.Lanes]uint64
 	FeeRecipient common.Address
+	// Force is the admin's word that no transaction which a reorg dropped pays a fee that is lowered to.
+	Force bool
 }
 
 // SetTerms changes the terms of each outbox.
@@ -179,6 +181,13 @@ func SetTerms(contracts []*Contract, change Terms) Task {
 		wanted := bindings.Terms{
 			Minimum:  new(big.Int).SetUint64(cmp.Or(uint64(change.Minimum), has.Minimum.Uint64())),
 			FeesGwei: *cmp.Or(change.FeesGwei, &has.FeesGwei), FeeRecipient: cmp.Or(change.FeeRecipient, has.FeeRecipient),
+		}
+		// SECURITY: a repair shuts out dropped transactions by raising the fees. The ends keep no old fees, but every way back to one is a fall.
+		for lane, fee := range wanted.FeesGwei {
+			if fee < has.FeesGwei[lane] && (r.status.Paused || r.status.RepairedAt != 0) && !change.Force {
+				return nil, fmt.Errorf("this end is paused or has been repaired, so with a lower fee in lane %d, a transaction that a reorg dropped could pay again. "+
+					"Add --force if the lane never had a fee of %d gwei, or if no reorg has dropped a delivered transfer", lane, fee)
+			}
 		}
 		data := endpoint.PackSetTerms(wanted)
 		if slices.Equal(data, endpoint.PackSetTerms(has)) {
