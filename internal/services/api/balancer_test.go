@@ -106,3 +106,18 @@ func TestAnIndexThatCatchesUpThroughALoadBalancerTakesNoRemovedRelease(t *testin
 		t.Errorf("the index is at block %d, with the logs of the removed block %d", tip.Number, removed)
 	}
 }
+
+func TestAReplicaThatCannotCatchUpThroughALoadBalancerSaysWhatToDo(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	r.Ashgrove.Pass(1)
+	r.deposit(alice, bob, 1)
+	r.Ashgrove.Pass(300)
+	current := r.peer()
+	url := current.Serve(t, current)
+	r.balance(url, url, func(evmtest.Request) bool { return false })
+	ledger := r.ledgers[protocol.Ashgrove]
+	ledger.current.Store(nil) // as after a restart
+	r.try()
+	r.refuses("/v1/transfers?sender="+alice.Hex(), http.StatusServiceUnavailable, ethrpc.OneNode)
+}

@@ -39,9 +39,9 @@ type indexedLedger struct {
 
 	restoreVersion1 func(context.Context) error
 
-	head     atomic.Uint64 // the newest block that most nodes have
-	hasMoved atomic.Bool   // The end in service is newer than that.
-	current  atomic.Pointer[sighting]
+	head    atomic.Uint64         // the newest block that most nodes have
+	failure atomic.Pointer[error] // of the indexer's last step
+	current atomic.Pointer[sighting]
 	// began is when the replica started, or found that its database had gone back. Only follow uses it.
 	began sighting
 }
@@ -76,7 +76,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		}
 		l.indexer.Now = uint64(l.now().Unix())
 		more, err := l.indexer.Step(ctx, head)
-		if l.hasMoved.Store(errors.Is(err, bridge.ErrMoved)); err != nil {
+		if l.failure.Store(&err); err != nil {
 			return err
 		}
 		tip := l.tip()
@@ -126,8 +126,12 @@ func (l *indexedLedger) sighting() *sighting {
 
 // behindAt says why nothing should be answered from a block. The text is shown to the public.
 func (l *indexedLedger) behindAt(block *index.Summary, now time.Time) error {
-	if l.hasMoved.Load() {
+	switch failure := l.failure.Load(); { // Only its operator can end these.
+	case failure == nil:
+	case errors.Is(*failure, bridge.ErrMoved):
 		return fmt.Errorf("the bridge has moved on %s, and this replica needs the new deployment file", l.name)
+	case ethrpc.ReasonOf(*failure) == ethrpc.Unchecked:
+		return fmt.Errorf("this replica cannot check old blocks of %s, and needs three URLs of it, or one that ends in %s", l.name, ethrpc.OneNode)
 	}
 	if block == nil || l.sighting() == nil {
 		return fmt.Errorf("it is catching up with %s", l.name)
