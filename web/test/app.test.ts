@@ -234,6 +234,15 @@ scene('the status page plots the books, latency, caps and signers', async () => 
   await audit()
 })
 
+scene('the status page does not deny deliveries that the API could not time', async () => {
+  const untimed = { deposits: [], payouts: [], unwatched: { deposits: [new Date().toISOString()], payouts: [] } }
+  await page.route('**/v1/latency', async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), ...untimed } }),
+  )
+  await see('deliveries could not be timed')
+  await page.unroute('**/v1/latency')
+})
+
 scene('the status page is green only if the API says ok, and a stall shows on every page', async () => {
   const report = (health: object) =>
     page.route('**/v1/status', async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), ...health } }))

@@ -22,7 +22,7 @@ import (
 // The reserve history has a point every historyStep seconds, and covers historySpan seconds.
 const (
 	historyStep = 10
-	historySpan = 3600
+	historySpan = index.HistorySpan
 )
 
 var dollar = bindings.NewDollarToken()

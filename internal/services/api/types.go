@@ -199,7 +199,7 @@ type Reserve struct {
 type Latency struct {
 	Deposits  []LatencyMinute  `json:"deposits" nullable:"false" doc:"The minutes of about the last hour that had deliveries, oldest first."`
 	Payouts   []LatencyMinute  `json:"payouts" nullable:"false"`
-	Unwatched UnwatchedMinutes `json:"unwatched" doc:"The minutes that had deliveries and are left out above. The replica saw one of their blocks over 20 s after its timestamp, and a ledger that catches up after a stall backdates its blocks."`
+	Unwatched UnwatchedMinutes `json:"unwatched" doc:"The minutes that may have had deliveries, and are left out above. The replica lacks the time of a block that began or ended a wait, or saw that block over 20 s after its timestamp. A ledger that catches up after a stall backdates its blocks."`
 	AsOf      AsOf             `json:"as_of"`
 }
 

@@ -660,7 +660,7 @@ export interface components {
             /** @description The minutes of about the last hour that had deliveries, oldest first. */
             deposits: components["schemas"]["LatencyMinute"][];
             payouts: components["schemas"]["LatencyMinute"][];
-            /** @description The minutes that had deliveries and are left out above. The replica saw one of their blocks over 20 s after its timestamp, and a ledger that catches up after a stall backdates its blocks. */
+            /** @description The minutes that may have had deliveries, and are left out above. The replica lacks the time of a block that began or ended a wait, or saw that block over 20 s after its timestamp. A ledger that catches up after a stall backdates its blocks. */
             unwatched: components["schemas"]["UnwatchedMinutes"];
         };
         LatencyMinute: {

@@ -135,8 +135,9 @@ function Reserves({ now, history }: Schemas['Reserves']) {
 
 function Latency(latency: Schemas['Latency']) {
   if (directions.every((each) => latency[each].length === 0)) {
+    const hadAny = directions.some((each) => latency.unwatched[each].length > 0)
     return (
-      <Empty title="No deliveries in the last hour" icon="forward">
+      <Empty title={hadAny ? 'Recent deliveries could not be timed' : 'No deliveries in the last hour'} icon="forward">
         The next one will be timed here.
       </Empty>
     )

@@ -49,3 +49,24 @@ func TestLatenciesAreNotMisledByACatchUp(t *testing.T) {
 		}
 	}
 }
+
+// A replica that catches up from afar keeps no summary of most blocks.
+func TestAMinuteWithDeliveriesThatTheHistorySkipsIsUnwatched(t *testing.T) {
+	oneConfirmation := protocol.Confirmations{Current: [protocol.Lanes]uint64{1, 1, 1}}
+	whole := func(deliveredIn uint64) History {
+		return steady(deliveredIn, func(stamp uint64) uint64 { return stamp })
+	}
+	for name, c := range map[string]struct {
+		source, destination History
+		want                map[uint64]Waits
+	}{
+		"the delivery's block":      {whole(1_000), slices.Delete(whole(81), 50, 90), map[uint64]Waits{0: nil, 60: nil}},
+		"all blocks up to that":     {whole(1_000), whole(13)[20:], map[uint64]Waits{0: nil}},
+		"the transfer's block":      {slices.Delete(whole(1_000), 5, 15), whole(81), map[uint64]Waits{60: nil}},
+		"blocks without a delivery": {whole(1_000), slices.Delete(whole(81), 20, 70), map[uint64]Waits{60: {71: 1}}},
+	} {
+		if got := Latencies(c.source, c.destination, oneConfirmation); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("without %s, the waits are %v, and not %v", name, got, c.want)
+		}
+	}
+}

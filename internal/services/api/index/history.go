@@ -15,6 +15,9 @@ import (
 // indexer reads that side again from the start.
 const historyLength = 4096
 
+// HistorySpan is how many seconds the status pages go back.
+const HistorySpan = 3600
+
 // History holds one side's recent block summaries, oldest first. Near the head it has one for every block.
 type History []*Summary
 
@@ -156,29 +159,37 @@ const lateSighting = 20
 // blocks with the times that it missed, and that looks the same as nodes that lagged, or as the replica's own absence.
 func (m *Summary) wasSeenLate() bool { return m.SeenAt > m.Time+lateSighting }
 
-// Latencies returns the waits of each minute's deliveries, keyed by the minute's Unix time. They are nil for a minute with any wait
-// whose first or last block was seen late. It reads no transfers, because two consecutive summaries show which entry numbers a
-// block queued and which it consumed.
+// Latencies returns the waits of each minute's deliveries, keyed by the minute's Unix time. They are nil for a minute that may have
+// a wait whose first or last block was seen late, or has no summary. It reads no transfers, because two consecutive summaries show
+// which entry numbers a block queued and which it consumed.
 func Latencies(source, destination History, rule protocol.Confirmations) map[uint64]Waits {
-	minutes := map[uint64]Waits{}
-	for i := 1; i < len(destination); i++ {
-		before, block := destination[i-1], destination[i]
-		if block.Number != before.Number+1 {
-			continue
-		}
-		minute := block.Time - block.Time%60
+	minutes, before := map[uint64]Waits{}, new(Summary)
+	for _, block := range destination {
+		minute, isNext := block.Time-block.Time%60, block.Number == before.Number+1
+		waits, isListed := minutes[minute]
+		var untimed uint64
 		for lane := range protocol.Lanes {
-			source.finalities(rule, lane, before.Totals.Inbox[lane].Count, block.Totals.Inbox[lane].Count, func(final *Summary, finalAt, count uint64) {
-				if _, isListed := minutes[minute]; !isListed {
-					minutes[minute] = Waits{}
+			after, through := before.Totals.Inbox[lane].Count, block.Totals.Inbox[lane].Count
+			untimed += through - min(after, through)
+			source.finalities(rule, lane, after, through, func(final *Summary, finalAt, count uint64) {
+				if !isListed {
+					waits, isListed = Waits{}, true
+					minutes[minute] = waits
 				}
-				if final.wasSeenLate() || block.wasSeenLate() {
-					minutes[minute] = nil
-				} else if waits := minutes[minute]; waits != nil {
+				if waits != nil && isNext && !final.wasSeenLate() && !block.wasSeenLate() {
 					waits[block.Time-min(finalAt, block.Time)] += count
+					untimed -= count
 				}
 			})
 		}
+		since := block.Time
+		if !isNext {
+			since = max(before.Time, block.Time-min(block.Time, HistorySpan))
+		}
+		for at := since - since%60; untimed > 0 && at <= minute; at += 60 {
+			minutes[at] = nil
+		}
+		before = block
 	}
 	return minutes
 }
