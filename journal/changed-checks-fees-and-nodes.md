@@ -1,6 +1,6 @@
 # Checks that changed with the bounds on fees, `#one-node`, the monitor's default and the repair's fees
 
-Nobody but their author has read these changes yet.
+[A second reading](#a-second-reading) is at the end.
 
 | Check | Change, and why |
 | --- | --- |
@@ -17,3 +17,22 @@ The scripts of earlier independent tests were run again on the real programs. Th
 | --- | --- |
 | govern-2 | It burns by a direct call without a fee after a theft's repair, which now reverts with `WrongFee`. The copy repairs with `--keep-fees` |
 | govern-3 | Its payroll now needs the columns `payer` and `direction` |
+
+## A second reading
+
+It is by someone who wrote none of the changes. It also covers those of [promise-1](bugs/promise-1.md), [promise-2](bugs/promise-2.md), [flake-1](bugs/flake-1.md) and [abacus-3b](bugs/abacus-3b.md).
+The judges were read, and no story was played again.
+
+| Check | As strict? |
+| --- | --- |
+| The monitor's reversed test | It checks the opposite promise, which docs/monitor.md now makes. On the real programs, a node that was down for 30 s beyond the limit paused nothing, and one that was down for 75 s did. A resume then held |
+| The wind-down's delayed node, and the blind monitor | No, as the table says. Both still check their own subject, and the default has two tests of its own |
+| The four former expected failures | Stricter: each fails on a result beyond its stated bound. That of attest-6 now also attempts more than the caps |
+| The client's tests with `#one-node` | Yes. The old assertions stand under the declaration, and new ones cover its absence |
+| `--keep-fees` in the drills and the stories | They check what they did. So only the admin's tests and the release's cover the default. A repair after a reorg on the real programs shut the dropped deposit out, until [old-terms](bugs/old-terms.md) |
+| The counts of a repair's calls | Yes |
+| `judge/webhooks.mjs` | Looser by the division that docs/webhooks.md describes. Every event of an untaken request must still be taken, so no loss passes. It asks for two attempts of the whole before a part, and not that both were refused |
+| `judge/silence.mjs` | The old rule for `min_block` is unchanged. The new excuse needs a block that the replica may be holding back, the words "node_rate is spent", and a rate that the record shows to be spent. Those words are now narrower, so it is stricter for nodes that do not answer |
+| `judge/node-rate.mjs` | Looser for a wiped replica: it counts a search for each statement, though the replica keeps the blocks that it has found. It is an upper bound, like the other costs. No failed record shows that it was needed |
+| `index/backdated_test.go` | It forbids figures where the old one required guesses. It had no history with a gap, and so missed [untimed](bugs/untimed.md), which has a test now |
+| `recovery/witness_test.go` | Yes. It only waits before it begins, and its assertion is the same |
