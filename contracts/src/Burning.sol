@@ -32,7 +32,11 @@ abstract contract Burning is Outbox {
     }
 
     function _onwardHeader(uint256 chainId, address owner, address refundTo) internal view returns (bytes26) {
-        if (refundTo == address(0)) refundTo = owner;
+        if (refundTo == address(0)) {
+            // The key of an EIP-7702 account, whose code has 23 bytes, controls its address on every ledger.
+            if (owner.code.length != 0 && owner.code.length != 23) revert IOnwardBurns.RefundAddressNeeded();
+            refundTo = owner;
+        }
         if (_isDeadEnd(refundTo)) revert IOutbox.BadRecipient(refundTo);
         return _onwardHeader(chainId) | Wire.header(0, refundTo, 0);
     }

@@ -37,12 +37,12 @@ abstract contract Dispatch is IEndpoint, Core {
         return Parts(address(this), DELIVERY, ORDERS, BATCHES, ONWARD, FILLING, ROWS, FILLS, FORWARDER);
     }
 
-    /// @dev SECURITY: a successor that lost a record would pay rows again or leave fillers unpaid. One that lost a record or
-    /// `onward` would stop its lanes at the entries that need them.
+    /// @dev SECURITY: a successor with other rows or fills would pay rows again, or leave fillers unpaid. One without a
+    /// Forwarder or `onward` would stop its lanes at the entries that need them.
     function _checkKeeps(Parts memory old) internal view {
         if (old.rows != address(0) && old.rows != ROWS) revert BadParts();
         if (old.fills != address(0) && old.fills != FILLS) revert BadParts();
-        if (old.forwarder != address(0) && old.forwarder != FORWARDER) revert BadParts();
+        if (old.forwarder != address(0) && FORWARDER == address(0)) revert BadParts();
         if (old.onward != address(0) && ONWARD == address(0)) revert BadParts();
     }
 

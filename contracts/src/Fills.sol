@@ -24,8 +24,6 @@ contract Fills is IFills, Record {
     function take(bytes32 lot, uint96 wanted) external onlyEndpoint returns (address filler, uint96 taken) {
         Fill memory found = fillOf[lot];
         (filler, taken) = (found.filler, found.unpaid & wanted);
-        if (taken == 0) return (filler, 0);
-        if (taken == found.unpaid) delete fillOf[lot];
-        else fillOf[lot].unpaid = found.unpaid ^ taken;
+        fillOf[lot] = taken == found.unpaid ? Fill(address(0), 0) : Fill(filler, found.unpaid ^ taken);
     }
 }

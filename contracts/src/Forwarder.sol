@@ -90,11 +90,17 @@ contract Forwarder is IForwarder, Record, Governed, ReentrancyGuardTransient {
         private
         returns (Offered[] memory offered, bytes memory transfers)
     {
-        (offered, transfers) = (new Offered[](parcels.length), Words.buffer(msg.data.length));
+        // SECURITY: parcels can share their bytes, and so be longer than the call.
+        uint256 size;
+        for (uint256 i; i < parcels.length; i++) {
+            size += parcels[i].transfers.length;
+        }
+        (offered, transfers) = (new Offered[](parcels.length), Words.buffer(size));
         for (uint256 i; i < parcels.length; i++) {
             Parcel calldata parcel = parcels[i];
             if (parcel.chainId != chainId || block.timestamp > parcel.forwardBy) continue;
             bytes32 id = keccak256(abi.encode(parcel));
+            if (waiting[id] == 0) continue; // SECURITY: anyone could have made it up.
             offered[i] = Offered(id, waiting[id]);
             delete waiting[id];
             _appendSome(transfers, parcel.transfers, offered[i].waited);

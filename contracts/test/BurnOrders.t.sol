@@ -37,6 +37,16 @@ contract BurnOrdersTest is Orders, Circle {
         vm.assertEq(dollar.balanceOf(bob), 100e6);
     }
 
+    function testEachOrderPaysItsOwnFeeAndOneWithoutIsNotListed() public {
+        bytes memory orders = bytes.concat(toBob(UNIT, 5, 1), toBob(UNIT, 0, 2), toBob(UNIT, 7, 3));
+        vm.expectEmit(address(minter));
+        emit IOrderFees.FeesPaid(
+            collector, abi.encodePacked(alice, uint40(5), Wire.numbered(0, 1), alice, uint40(7), Wire.numbered(0, 3))
+        );
+        burnPacked(ASHGROVE, table, orders);
+        assertSpent(3e6, 12);
+    }
+
     function testTheLogIsThatOfSignedBurns() public {
         burnPacked(ASHGROVE, table, toBob(UNIT, 0, 1));
         (uint256 usedAt, Tally memory before, bytes memory order) =
@@ -188,8 +198,10 @@ contract BurnOrdersTest is Orders, Circle {
     }
 
     function testBothFormsShareTheWindow() public {
+        IBurnOrders.BurnOrder memory free = burnOf(bob, UNIT, 0, 1);
+        free.feeRecipient = address(0);
         vm.prank(alice);
-        minter.burnOrder(burnOf(bob, UNIT, 0, 1), Authorization(alice, FOREVER, 0, ""));
+        minter.burnOrder(free, Authorization(alice, FOREVER, 0, ""));
         vm.assertEq(burnPacked(ASHGROVE, table, toBob(UNIT, 5, 1)), 0);
         assertSpent(UNIT, 0);
     }

@@ -112,6 +112,20 @@ contract DepositOrdersTest is Orders, Fast {
         vault.depositOrder{value: 1 gwei}(order, authorization, "anything");
     }
 
+    function testTheEscrowMustGetTheWholeAmount() public {
+        Authorization memory authorization = signed();
+        bytes memory tokenSignature = Wire.sign(ALICE_KEY, tokenDigest(authorization));
+        vm.mockCall(address(dollar), abi.encodeCall(dollar.transfer, (address(escrow), 100e6)), abi.encode(true));
+        vm.expectRevert(err(IVault.WrongAmountReceived.selector, 0, 100e6));
+        vault.depositOrder(order, authorization, tokenSignature);
+    }
+
+    function testAnOrderWithoutAFeeNeedsNoCollector(bool byAllowance) public {
+        (order.fee, order.feeRecipient) = (0, address(0));
+        vault.depositOrder(order, signed(), byAllowance ? bytes("") : Wire.sign(ALICE_KEY, tokenDigest(signed())));
+        assertSpent(100e6, 0);
+    }
+
     function testTooLittleGasRevertsAndPassesNothingOver() public {
         bytes memory packed = packedDeposit(order, signed(), "");
         vm.expectRevert(err(IDepositOrders.TooLittleGas.selector));

@@ -139,7 +139,11 @@ contract FillsTest is Fast {
         fillAs(filler, toBob("a"));
         if (isExpired) pass(1 hours + 1);
         else callAs(admin, address(mint), abi.encodeCall(IMint.setRefused, (filler, true)));
-        relayLots();
+        Vm.Log[] memory logs = relayLots();
+        vm.assertEq(
+            abi.encode(logs[1].topics[0], logs[1].topics[3], logs[1].data),
+            abi.encode(IMinter.NotRepaid.selector, filler, abi.encode(1, 1))
+        );
         relay(vault);
         assertHeld(99e6, FLOAT - 99e6);
         vm.assertEq(dollar.balanceOf(alice), 100e6);
@@ -211,6 +215,16 @@ contract FillsTest is Fast {
         vm.assertEq(minter.outbox(0).count, 0);
     }
 
+    function testADeliveryOfAPartOfALotClearsOnlyThatPart() public {
+        IFilling.Lot[] memory lots = depositFast(alice, Wire.numbered(1, 0), offer, manyPayments(3, 0x20000));
+        fillAs(filler, lots);
+        Delivery memory delivery = honestDelivery(minter);
+        delivery.runs[0].limit = 2;
+        deliverLots(delivery);
+        (address left, uint96 unpaid) = fills().fillOf(idOf(lots[0]));
+        vm.assertEq(abi.encode(left, unpaid), abi.encode(filler, 4));
+    }
+
     function testAFillOutlivesAMove() public {
         (IVault nextVault, IMinter next) = deploySuccessors();
         bytes memory call = handOverCall(minter, next);
@@ -243,6 +257,7 @@ contract FillsTest is Fast {
     function testAnOfferNeedsAReferenceAModestFeeAndTheBridgesFee() public {
         fund(alice, UNIT);
         Batch memory batch = batchOf(0, Wire.payment(bob, UNIT));
+        govern(vault, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1)));
         vm.deal(alice, 1);
         vm.startPrank(alice);
         vm.expectRevert(err(IOffers.OfferNeedsReference.selector));
@@ -250,7 +265,7 @@ contract FillsTest is Fast {
         batch.groups[0].firstRef = "a";
         vm.expectRevert(err(IOffers.FillFeeTooHigh.selector, 501, 500));
         vault.depositFast(0, Offer(501, 0), batch);
-        vm.expectRevert(err(IOutbox.WrongFee.selector, 1, 0));
+        vm.expectRevert(err(IOutbox.WrongFee.selector, 1, 1 gwei));
         vault.depositFast{value: 1}(0, offer, batch);
     }
 

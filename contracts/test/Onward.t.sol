@@ -16,6 +16,7 @@ import {IPermanent} from "../src/interfaces/IPermanent.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
 import {Batch, BURN, ONWARD_BURN, ONWARD_DEPOSIT} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
+import {Reenterer} from "./support/Reenterer.sol";
 import {bound, err, Vm, vm} from "./support/Vm.sol";
 import {Delivery, Entry, Wire} from "./support/Wire.sol";
 
@@ -134,8 +135,10 @@ contract OnwardTest is Fixture {
         release(onward(carol, bob, 7e6));
         parcels.push(parcels[1]);
         parcels.push(parcelOf(abi.encodePacked(mallory, mallory, uint40(100e6))));
-        forward();
+        Vm.Log[] memory logs = forward();
         vm.assertEq(abi.encode(escrow.held(), dollar.balanceOf(address(forwarder))), abi.encode(7e6, 100e6));
+        vm.assertEq(logs[logs.length - 1].topics[1], keccak256(abi.encode(parcels[1])));
+        vm.assertEq(logs[logs.length - 1].data, abi.encode(vault, 1, 1, 0));
     }
 
     function testARefusedRefundAddressStaysOwedAndStopsNoOther() public {
@@ -236,6 +239,26 @@ contract OnwardTest is Fixture {
         vm.assertEq(dollar.allowance(address(forwarder), address(vault)), 0);
     }
 
+    function testAForwarderStartsWithItsRoutesAndTakesNoGifts() public {
+        IForwarder.Route[] memory routes = new IForwarder.Route[](1);
+        routes[0] = IForwarder.Route(TO, vault.inbox());
+        IForwarder fresh = IForwarder(deploy("Forwarder", abi.encode(first.inbox(), dollar, routes)));
+        vm.assertEq(address(fresh.routeTo(TO)), address(vault.inbox()));
+        (bool isTaken,) = address(fresh).call{value: 1}("");
+        vm.assertFalse(isTaken);
+    }
+
+    function testNothingEntersTheForwarderWhileItForwards() public {
+        release(onward(carol, bob, 100e6));
+        Reenterer caller = new Reenterer();
+        caller.add(address(forwarder), abi.encodeCall(IForwarder.forward, (TO, parcels)));
+        caller.add(address(forwarder), abi.encodeCall(IForwarder.giveBack, (parcels[0], 1)));
+        vm.deal(address(caller), 1);
+        vm.prank(address(caller));
+        forwarder.forward{value: 1}(TO, parcels);
+        vm.assertEq(caller.refusals(), 2);
+    }
+
     function testARouteFollowsItsMoves() public {
         move();
         release(onward(carol, bob, 100e6));
@@ -285,10 +308,10 @@ contract OnwardTest is Fixture {
         }
     }
 
-    function forward() private {
+    function forward() private returns (Vm.Log[] memory) {
         vm.recordLogs();
         forwarder.forward(TO, parcels);
-        noteQueued();
+        return noteQueued();
     }
 
     function setRoute(IInbox inbox) private {
@@ -337,6 +360,12 @@ contract OnwardBurnTest is Fixture {
         }
         vm.expectRevert(err(IOutbox.BadRecipient.selector, address(escrow)));
         burnOnward(CEDAR, address(escrow));
+    }
+
+    function testAKeyWhoseAccountHasCodeIsItsOwnRefundAddress() public {
+        vm.etch(alice, abi.encodePacked(hex"ef0100", bob));
+        burnOnward(CEDAR, address(0));
+        vm.assertEq(backed.balanceOf(alice), 95e6);
     }
 
     function testTheSwitchIsTimelockedAndOutlivesAMove(bool isOpen) public {

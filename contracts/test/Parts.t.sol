@@ -17,6 +17,7 @@ import {
     Parts
 } from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
+import {Reenterer} from "./support/Reenterer.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Delivery, Entry, Wire} from "./support/Wire.sol";
 
@@ -89,6 +90,35 @@ contract PartsTest is Fixture {
         refuses(atMinter.filling, abi.encodeCall(minter.fill, (0, new IFilling.Lot[](0))));
     }
 
+    /// @dev An end holds its guard while it pays out its fees.
+    function testNoModuleRunsInTheMiddleOfAnotherCall() public {
+        Reenterer caller = new Reenterer();
+        Batch memory batch;
+        Link memory link;
+        Authorization memory a;
+        IBurnOrders.BurnOrder memory burning;
+        IDepositOrders.DepositOrder memory depositing;
+        IDelivery.Run[3] memory runs;
+        vm.etch(feeRecipient, address(caller).code);
+        caller = Reenterer(payable(feeRecipient));
+
+        caller.add(address(vault), abi.encodeCall(vault.depositFast, (0, Offer(0, 0), batch)));
+        caller.add(address(vault), abi.encodeCall(vault.depositRows, (Offer(0, 0), batch)));
+        caller.add(address(vault), abi.encodeCall(vault.depositOrder, (depositing, a, "")));
+        caller.add(address(vault), abi.encodeCall(vault.depositOnward, (BRINDLE, "")));
+        vault.sweepFees();
+        vm.assertEq(caller.refusals(), 4);
+
+        caller.add(address(minter), abi.encodeCall(minter.burnRows, (ASHGROVE, batch)));
+        caller.add(address(minter), abi.encodeCall(minter.burnOrder, (burning, a)));
+        caller.add(address(minter), abi.encodeCall(minter.burnPacked, (ASHGROVE, bob, "", "", link)));
+        caller.add(address(minter), abi.encodeCall(minter.burnOnward, (7, bob, batch)));
+        caller.add(address(minter), abi.encodeCall(minter.fill, (0, new IFilling.Lot[](0))));
+        caller.add(address(minter), abi.encodeCall(minter.deliverLots, (new IDelivery.Attestation[](0), runs, "")));
+        minter.sweepFees();
+        vm.assertEq(caller.refusals(), 6);
+    }
+
     function testAnEndRefusesModulesThatWereMadeForOtherSettings() public {
         for (uint256 i; i < 3; i++) {
             (Config memory c, address[] memory helpers, Parts memory parts) = successor();
@@ -121,6 +151,18 @@ contract PartsTest is Fixture {
             vm.mockCall(address(minter), abi.encodeCall(minter.parts, ()), abi.encode(old));
             rejects(abi.encode(c, helpers, parts));
             vm.clearMockedCalls();
+        }
+    }
+
+    function testAModuleNeedsItsRecord() public {
+        string[4] memory names = ["BurnRows", "DepositBatches", "Filling", "Payouts"];
+        (Config memory c, address[] memory helpers,) = successor();
+        for (uint256 i; i < names.length; i++) {
+            Parts memory parts;
+            parts.forwarder = vault.parts().forwarder; // Its token is not this ledger's.
+            parts.delivery = parts.batches = parts.filling = upcoming(0);
+            vm.expectRevert(err(IEndpoint.BadParts.selector));
+            this.deploy(names[i], abi.encode(c, helpers, parts));
         }
     }
 

@@ -13,7 +13,7 @@ import {Parts} from "./Types.sol";
 ///     In the other order, the old Minter would take a burn to the new Vault's address, and that burn would be lost.
 /// A successor continues its predecessor's lanes, so nothing is drained, and it delivers whatever was under way. It also
 /// takes over the terms, the confirmations, the pause, a wind-down and the `switches`. It must have its predecessor's
-/// records (see `Parts`). Depositors need an allowance for the new Vault.
+/// `rows` and `fills` (see `Parts`). Depositors need an allowance for the new Vault.
 interface IEndpoint is IControls, IOutbox, IDelivery {
     /// @param depositsClosed See `IOnwardDeposits.closeDeposits`. It is false at the Minter.
     /// @param onwardOpen See `IOnwardBurns.setOnwardOpen`. It is false at the Vault.

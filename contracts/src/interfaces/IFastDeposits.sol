@@ -49,8 +49,8 @@ interface IDepositBatches is IOffers {
 /// The Minter cannot see Ashgrove, so it takes a fill of any lot, true or not. Only the filler can lose: if the deposit
 /// never comes, expires or is voided, or if the filler is refused when it comes. A recipient keeps what it was paid.
 interface IFilling {
-    /// @param first The number of the lot's first entry, as the filler saw it. It only guards the filler: a lot whose
-    /// delivery has begun is passed over.
+    /// @param first The lot is passed over if the lane has delivered this number. It only guards the filler, who gives that
+    /// of the lot's first entry, or a lower one if a reorg could still renumber the lot downward.
     /// @param leftOut A bit for each payment whose recipient is refused. No other may be left out. Dead ends always are.
     struct Lot {
         address sender;

@@ -49,6 +49,10 @@ interface IMinter is IEndpoint, IBurnOrders, IBurnRows, IOnwardBurns, IFilling {
     /// @param entries Bit `i` is for entry `first + i`.
     event Repaid(uint8 indexed lane, uint64 indexed chunk, address indexed filler, uint64 first, uint256 entries);
 
+    /// @notice As `Repaid`, but the entries have expired or the filler is refused. They are refunded to their depositors,
+    /// although their recipients were paid.
+    event NotRepaid(uint8 indexed lane, uint64 indexed chunk, address indexed filler, uint64 first, uint256 entries);
+
     error LotNotGiven(bytes26 header);
     error WrongChain(uint256 given, uint256 expected);
     error NoBacklog();

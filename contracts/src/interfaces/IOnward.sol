@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {IGoverned} from "./IGoverned.sol";
 import {IInbox} from "./IInbox.sol";
 import {Batch} from "./Types.sol";
@@ -19,11 +20,13 @@ interface IOnwardBurns {
     event OnwardSet(bool isOpen);
 
     error OnwardClosed();
+    /// @dev On Ashgrove, a contract's address may be nobody's, or another's.
+    error RefundAddressNeeded();
     /// @dev The chain ID is zero, has over 40 bits, or is this ledger's or Ashgrove's.
     error BadOnwardChain(uint256 chainId);
 
     /// @notice `IMinter.burnMany` to recipients on the ledger `chainId`. The Minter does not know which routes exist.
-    /// @param refundTo Zero means the caller.
+    /// @param refundTo Zero means the caller, unless that is a contract.
     function burnOnward(uint256 chainId, address refundTo, Batch calldata batch) external payable;
 
     /// @notice Timelocked. A new bridge starts open. After a move from ends without onward burns, open it only once the
@@ -40,7 +43,8 @@ interface IOnwardDeposits {
     /// own address, which proves nothing about who paid: `Queued` names the caller. The caller gets back what it sent
     /// beyond the fees.
     /// @param transfers 45 bytes each.
-    /// @return passedOver The indexes of those whose amount is out of range or whose recipient is a dead end.
+    /// @return passedOver The indexes of those whose amount is out of range, whose recipient is a dead end, or whose
+    /// refund address is zero.
     function depositOnward(uint256 chainId, bytes calldata transfers)
         external
         payable
@@ -54,7 +58,8 @@ interface IOnwardDeposits {
     function reopenDeposits() external;
 }
 
-/// @notice Holds one route's onward transfers between their two legs. It outlives every move.
+/// @notice Holds one route's onward transfers between their two legs. A move may replace it, since its
+/// parcels go on or back without the Vault.
 /// The clock alone decides whether a transfer goes on or goes back, and each does one of the two once.
 interface IForwarder is IGoverned {
     /// @notice Consecutive onward burns of one delivery, to one ledger.
@@ -111,4 +116,5 @@ interface IForwarder is IGoverned {
     /// @notice A bit for each of a parcel's transfers that has neither gone on nor gone back.
     function waiting(bytes32 id) external view returns (uint256);
     function routeTo(uint40 chainId) external view returns (IInbox);
+    function token() external view returns (IERC20);
 }

@@ -65,7 +65,8 @@ interface IDepositOrders is IOrderFees, IOffers {
 
 interface IBurnOrders is IOrderFees {
     /// @param chainId The ledger on which `recipient` is paid. If it is not Ashgrove, this is an onward burn.
-    /// @param refundTo Who gets the dollars on Ashgrove if an onward burn goes no further. Zero means the owner.
+    /// @param refundTo Who gets the dollars on Ashgrove if an onward burn goes no further. Zero means the owner,
+    /// unless that is a contract.
     struct BurnOrder {
         uint256 chainId;
         address recipient;

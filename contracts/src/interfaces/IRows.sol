@@ -6,8 +6,8 @@ import {Batch} from "./Types.sol";
 /// @notice Lets a payroll's row be paid once, whoever pays it. It outlives every move.
 ///
 /// A *row* is a text reference, a recipient, and the least amount that the recipient gets. So a stranger can use one up
-/// only by making that very payment. Only `depositRows` and `burnRows` use rows up, each on its own ledger. Like a
-/// reference, a row stays used if its deposit is refunded.
+/// only by making that very payment. Only `depositRows` and `burnRows` use rows up, each on its own ledger. An instant
+/// payment uses none, so a row must not be paid as one. Like a reference, a row stays used if its deposit is refunded.
 interface IRows {
     /// @notice Who paid a row, and in which block. Both are zero if nobody has.
     struct Payer {

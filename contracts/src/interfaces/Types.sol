@@ -159,7 +159,7 @@ struct InboxConfig {
 }
 
 /// @notice The contracts that make up an end. A *module* is code that the end runs on its own storage, by
-/// `DELEGATECALL`. A *record* outlives the end, and obeys the one in service. None of them can be replaced but by a move.
+/// `DELEGATECALL`. A *record* outlives the end, and obeys the one in service. Only a move can replace a module.
 /// All but the first two may be zero. The end then refuses their calls, and the kinds of entry that need them.
 /// @param delivery The module `Payouts` or `Mints`.
 /// @param orders The module `DepositOrders` or `BurnOrders`.

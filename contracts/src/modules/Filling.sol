@@ -31,19 +31,26 @@ contract Filling is IFilling, Burning, Module {
         _checkRunning();
         if (_windingDown()) revert IControls.WindingDown();
         uint256 delivered = INBOX.cursor(lane).count;
-        bytes memory payments = Words.buffer(msg.data.length);
+        bytes memory payments = Words.buffer(_sizeOf(lots));
 
         for (uint256 i; i < lots.length; i++) {
             Lot calldata lot = lots[i];
-            uint256 size = lot.payments.length;
-            if (size % PAYMENT_SIZE != 0 || size > LOT_SIZE * PAYMENT_SIZE || lot.offer.feeBps > MAX_FILL_FEE_BPS) {
-                revert MalformedLot(i);
-            }
             if (lot.first <= delivered || block.timestamp > lot.offer.fillBy) continue;
             if (_record(lot, payments)) filled++;
         }
 
         if (filled != 0) _mint().transferMany(msg.sender, payments);
+    }
+
+    /// @dev Checks the lots' form, and returns the bytes of their payments.
+    function _sizeOf(Lot[] calldata lots) private pure returns (uint256 total) {
+        for (uint256 i; i < lots.length; i++) {
+            uint256 size = lots[i].payments.length;
+            if (size % PAYMENT_SIZE != 0 || size > LOT_SIZE * PAYMENT_SIZE || lots[i].offer.feeBps > MAX_FILL_FEE_BPS) {
+                revert MalformedLot(i);
+            }
+            total += size;
+        }
     }
 
     /// @dev Records the caller's fill, and appends what it has to pay for that.

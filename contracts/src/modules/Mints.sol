@@ -131,7 +131,7 @@ contract Mints is Burning, Expiry, Module {
         _refundAll(chunk, uncredited, sorted.expired);
     }
 
-    /// @dev Gathers a chunk's payments, finds the expired ones, and takes the fills of the others.
+    /// @dev Gathers a chunk's payments, finds the expired ones, and takes the fills.
     function _sort(Chunk memory chunk) private returns (Sorted memory sorted) {
         bytes memory segments = chunk.segments;
         bytes memory payments = sorted.payments = Words.buffer(segments.length);
@@ -166,14 +166,15 @@ contract Mints is Burning, Expiry, Module {
         unchecked {
             place = chunk.previous.count + 1 + index - Lots.first(terms);
         }
-        uint256 unexpired = Wire.ones(count) & ~sorted.expired >> index;
         // forge-lint: disable-next-line(unsafe-typecast)
-        (address filler, uint256 taken) = FILLS.take(lot, uint96(unexpired << place));
+        (address filler, uint256 taken) = FILLS.take(lot, uint96(Wire.ones(count) << place));
+        taken = taken >> place << index;
+        if (taken & sorted.expired != 0) _logNotRepaid(chunk, filler, taken & sorted.expired);
+        taken &= ~sorted.expired;
         if (taken == 0) return;
 
         if (filler != sorted.filler) _repay(chunk, sorted);
-        sorted.sum += HotLoops.sumPayments(sorted.payments, index, taken >> place);
-        taken = taken >> place << index;
+        sorted.sum += HotLoops.sumPayments(sorted.payments, index, taken >> index);
         (sorted.filler, sorted.due, sorted.filled) = (filler, sorted.due | taken, sorted.filled | taken);
     }
 
@@ -185,10 +186,19 @@ contract Mints is Burning, Expiry, Module {
             part = Math.min(sorted.sum, type(uint40).max);
             parts = Wire.payment(sorted.filler, part).followedBy(parts);
         }
-        uint64 count = chunk.previous.count;
-        if (_mint().mintMany(parts, 0) != 0) sorted.refused |= sorted.due;
-        else emit IMinter.Repaid(chunk.lane, count / CHUNK_SIZE, sorted.filler, count + 1, sorted.due);
+        if (_mint().mintMany(parts, 0) == 0) {
+            uint64 count = chunk.previous.count;
+            emit IMinter.Repaid(chunk.lane, count / CHUNK_SIZE, sorted.filler, count + 1, sorted.due);
+        } else {
+            sorted.refused |= sorted.due;
+            _logNotRepaid(chunk, sorted.filler, sorted.due);
+        }
         sorted.due = 0;
+    }
+
+    function _logNotRepaid(Chunk memory chunk, address filler, uint256 entries) private {
+        uint64 count = chunk.previous.count;
+        emit IMinter.NotRepaid(chunk.lane, count / CHUNK_SIZE, filler, count + 1, entries);
     }
 
     function _refundAll(Chunk memory chunk, uint256 mask, uint256 expired) private {

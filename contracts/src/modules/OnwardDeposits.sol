@@ -67,9 +67,10 @@ contract OnwardDeposits is IOnwardDeposits, Depositing, Spooling, Module {
         unchecked {
             for (uint256 i; i < count; i++) {
                 uint256 payment = transfers.word(i * ONWARD_SIZE + 20);
-                debits[i] = Wire.payment(transfers.word(i * ONWARD_SIZE).recipient(), payment.amount()) | i << 32 | i;
-                recipients[i] = payment >> 96 << 96;
-                if (payment.amount() < least || payment.amount() > MAX_AMOUNT || _isDeadEnd(payment.recipient())) {
+                (address refundTo, uint256 amount) = (transfers.word(i * ONWARD_SIZE).recipient(), payment.amount());
+                (debits[i], recipients[i]) = (Wire.payment(refundTo, amount) | i << 32 | i, payment >> 96 << 96);
+                if (amount < least || amount > MAX_AMOUNT || refundTo == address(0) || _isDeadEnd(payment.recipient()))
+                {
                     (usedBefore[i], passed) = (NOT_REDEEMED, passed + 1);
                 }
             }

@@ -13,34 +13,51 @@ import {Claims} from "./Claims.sol";
 abstract contract Parking is Claims {
     using Wire for uint256;
 
-    /// @dev What a chunk's first refused entry has found out.
-    /// @param budget The Escrow's payout gas, or zero if a submitter's choice of gas makes no difference.
-    struct Caution {
-        bool isKnown;
-        uint256 budget;
+    enum StateGas {
+        Unknown,
+        None,
+        Apart
     }
 
     /// @dev Without EIP-8037, filling a cold slot costs 22,100 and a little code. With it, that is about 12,100 while there is
     /// state gas, and over 100,000 after.
     uint256 private constant LEAST_SLOT_GAS = 20_000;
     uint256 private constant MOST_SLOT_GAS = 30_000;
-    /// @dev The most new slots that a token's transfer is taken to fill.
-    uint256 private constant TOKEN_SLOTS = 4;
-    /// @dev This pays for those slots without state gas. So the admin can always let a lane go on, by raising the payout gas.
+    /// @dev One more than the new slots that a token's transfer is taken to fill.
+    uint128 private constant SLOTS_TO_SPARE = 5;
+    /// @dev This pays for four slots without state gas. So the admin can always let a lane go on, by raising the payout gas.
     uint256 private constant AMPLE_GAS = 600_000;
     uint256 private constant SCRATCH = uint256(keccak256("trestle.Parking"));
 
+    /// @dev What this transaction has found out about the ledger, and how many scratch slots it has used.
+    StateGas private transient _stateGas;
+    uint128 private transient _scratchUsed;
+
     /// @dev Pays one entry, or parks it and returns its bit.
-    function _payOrPark(Chunk memory chunk, uint256 index, uint256 payment, Caution memory caution)
-        internal
-        returns (uint256)
-    {
-        if (!caution.isKnown) (caution.isKnown, caution.budget) = (true, _budgetAtRisk());
+    function _payOrPark(Chunk memory chunk, uint256 index, uint256 payment) internal returns (uint256) {
         (address recipient, uint256 amount) = (payment.recipient(), payment.amount());
-        if (caution.budget != 0 && _tryWithin(caution.budget, recipient, amount)) return 0;
+        if (_offerAgain(Wire.payment(recipient, 0) | amount)) return 0;
         // forge-lint: disable-next-line(unsafe-typecast)
         bool paid = _escrow().payOrPark(chunk.lane, _numberOf(chunk, index), recipient, uint96(amount));
         return paid ? 0 : uint256(1) << index;
+    }
+
+    /// @dev If a submitter's gas could have made the token refuse a row, this offers it by itself, and tells whether it was
+    /// paid. It reverts if the row fails for want of state gas. It does not park, which would take gas too.
+    function _offerAgain(uint256 row) internal returns (bool) {
+        if (!_metersStateApart()) return false;
+        uint256 budget = _escrow().payoutRules().gas;
+        if (budget >= AMPLE_GAS) return false;
+
+        uint256[] memory rows = new uint256[](1);
+        rows[0] = row;
+        uint256 before = gasleft();
+        if (_escrow().payRows(rows).length == 0) return true;
+        // A token behind proxies keeps back a 64th of its gas at each.
+        if (before < gasleft() + budget * 7 / 8) return false;
+        (, uint256 most) = _pricesOfSlots(SLOTS_TO_SPARE);
+        if (most > MOST_SLOT_GAS) revert IVault.PayoutNeedsStateGas(row.recipient());
+        return false;
     }
 
     function _numberOf(Chunk memory chunk, uint256 index) internal pure returns (uint64) {
@@ -48,40 +65,31 @@ abstract contract Parking is Claims {
         return chunk.previous.count + 1 + uint64(index);
     }
 
-    function _budgetAtRisk() private returns (uint256) {
-        uint256 budget = _escrow().payoutRules().gas;
-        if (budget >= AMPLE_GAS) return 0;
-        uint256 price = _priceOfSlots(1);
-        return price > LEAST_SLOT_GAS && price < MOST_SLOT_GAS ? 0 : budget;
+    /// @dev SECURITY: with just the right state gas left, one slot has the old price, but two cannot.
+    function _metersStateApart() private returns (bool) {
+        if (_stateGas == StateGas.Unknown) {
+            (uint256 least, uint256 most) = _pricesOfSlots(2);
+            _stateGas = least < LEAST_SLOT_GAS || most > MOST_SLOT_GAS ? StateGas.Apart : StateGas.None;
+        }
+        return _stateGas == StateGas.Apart;
     }
 
-    /// @dev Offers a payout without parking it, which would take gas too. Reverts if it failed for want of state gas.
-    function _tryWithin(uint256 budget, address recipient, uint256 amount) private returns (bool) {
-        uint256[] memory row = new uint256[](1);
-        row[0] = Wire.payment(recipient, 0) | amount;
-        uint256 before = gasleft();
-        if (_escrow().payRows(row).length == 0) return true;
-        // A token behind proxies keeps back a 64th of its gas at each.
-        bool ranOut = before >= gasleft() + budget * 7 / 8;
-        if (ranOut && _priceOfSlots(TOKEN_SLOTS) > MOST_SLOT_GAS) revert IVault.PayoutNeedsStateGas(recipient);
-        return false;
-    }
-
-    /// @dev Fills so many empty slots and empties them again. Returns the most that one took of the gas left.
-    function _priceOfSlots(uint256 count) private returns (uint256 most) {
-        uint256 first = SCRATCH;
+    /// @dev Fills so many cold, empty slots, or up to one that lacks state gas, and empties them again. Returns the least and
+    /// the most that one took of the gas left.
+    function _pricesOfSlots(uint128 count) private returns (uint256 least, uint256 most) {
+        uint256 first = SCRATCH + _scratchUsed;
+        (least, _scratchUsed) = (type(uint256).max, _scratchUsed + count);
+        uint256 end = first + count;
         assembly ("memory-safe") {
-            // Every call takes slots that this transaction has not touched, so that they are cold.
-            let from := add(first, tload(first))
-            tstore(first, add(tload(first), count))
-            let slot := from
-            for {} and(lt(slot, add(from, count)), iszero(gt(most, MOST_SLOT_GAS))) { slot := add(slot, 1) } {
+            let slot := first
+            for {} and(lt(slot, end), iszero(gt(most, MOST_SLOT_GAS))) { slot := add(slot, 1) } {
                 let before := gas()
                 sstore(slot, 1)
                 let price := sub(before, gas())
+                if lt(price, least) { least := price }
                 if gt(price, most) { most := price }
             }
-            for {} lt(from, slot) { from := add(from, 1) } { sstore(from, 0) }
+            for {} lt(first, slot) { first := add(first, 1) } { sstore(first, 0) }
         }
     }
 }

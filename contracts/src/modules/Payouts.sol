@@ -4,6 +4,7 @@ pragma solidity ^0.8.30;
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Core} from "../Core.sol";
 import {IDelivery} from "../interfaces/IDelivery.sol";
+import {IEndpoint} from "../interfaces/IEndpoint.sol";
 import {IEscrow} from "../interfaces/IEscrow.sol";
 import {IForwarder, ONWARD_SIZE} from "../interfaces/IOnward.sol";
 import {IVault} from "../interfaces/IVault.sol";
@@ -39,6 +40,7 @@ contract Payouts is Parking, Module {
         Module(parts.delivery)
     {
         FORWARDER = IForwarder(parts.forwarder);
+        if (parts.forwarder != address(0) && address(FORWARDER.token()) != TOKEN) revert IEndpoint.BadParts();
     }
 
     /// @dev SECURITY: the recipient is hashed and not its row, so no table can change what was signed.
@@ -59,7 +61,10 @@ contract Payouts is Parking, Module {
         emit IVault.Recipients(hash, table);
         _addForwardersRow(admitted);
         if (_windingDown()) _roundEachEntry(admitted);
-        admitted.rows = _escrow().payRows(admitted.rows);
+        uint256[] memory refused = admitted.rows = _escrow().payRows(admitted.rows);
+        // SECURITY: an empty Forwarder is a new holder, so a want of state gas could turn onward burns back.
+        uint256 last = rows.length;
+        if (refused.length > last && refused[last] != 0 && _offerAgain(refused[last])) refused[last] = 0;
         _settleAll(admitted, hash);
     }
 
@@ -122,19 +127,18 @@ contract Payouts is Parking, Module {
     /// so an entry becomes a debt only if it is refused by itself.
     function _settle(Chunk memory chunk, uint256[] memory refused) internal override returns (uint256 uncredited) {
         if (refused.length == 0 && !_has(chunk, ONWARD_BURN)) return 0;
-        Caution memory caution;
         for (Span memory span; _next(chunk, span);) {
             if (!_isOnward(span.header)) {
-                if (refused.length != 0) uncredited |= _settleRefused(chunk, span, refused, caution);
+                if (refused.length != 0) uncredited |= _settleRefused(chunk, span, refused);
             } else if (refused.length == 0 || refused[refused.length - 1] == 0) {
                 _hold(chunk, span);
             } else {
-                uncredited |= _payBack(chunk, span, caution);
+                uncredited |= _payBack(chunk, span);
             }
         }
     }
 
-    function _settleRefused(Chunk memory chunk, Span memory span, uint256[] memory refused, Caution memory caution)
+    function _settleRefused(Chunk memory chunk, Span memory span, uint256[] memory refused)
         private
         returns (uint256 uncredited)
     {
@@ -143,7 +147,7 @@ contract Payouts is Parking, Module {
                 offset = HotLoops.nextRefused(chunk.segments, offset, span.end, refused);
                 if (offset == span.end) return uncredited;
                 uint256 index = span.index + (offset - span.start) / RELEASE_SIZE;
-                uncredited |= _payOrPark(chunk, index, chunk.segments.load(offset).resolve(refused), caution);
+                uncredited |= _payOrPark(chunk, index, chunk.segments.load(offset).resolve(refused));
             }
         }
     }
@@ -164,10 +168,7 @@ contract Payouts is Parking, Module {
     }
 
     /// @dev Pays onward burns to their refund addresses, since the token has refused the Forwarder.
-    function _payBack(Chunk memory chunk, Span memory span, Caution memory caution)
-        private
-        returns (uint256 uncredited)
-    {
+    function _payBack(Chunk memory chunk, Span memory span) private returns (uint256 uncredited) {
         emit IVault.NotForwarded(
             chunk.lane, chunk.previous.count / CHUNK_SIZE, _numberOf(chunk, span.index), span.count
         );
@@ -175,7 +176,7 @@ contract Payouts is Parking, Module {
             uint256 offset = span.start + i * ONWARD_SIZE;
             uint256 amount = chunk.segments.load(offset + 20).amount();
             uint256 payment = Wire.payment(chunk.segments.load(offset).recipient(), amount);
-            uncredited |= _payOrPark(chunk, span.index + i, payment, caution);
+            uncredited |= _payOrPark(chunk, span.index + i, payment);
         }
     }
 
