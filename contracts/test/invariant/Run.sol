@@ -23,7 +23,7 @@ abstract contract Run is Fixture {
     uint256 private dice;
 
     modifier action(uint256 seed) {
-        dice = uint256(keccak256(abi.encode(dice, seed)));
+        shake(seed);
         _;
     }
 
@@ -52,6 +52,10 @@ abstract contract Run is Fixture {
             uint256 seed = draw(0, type(uint128).max);
             callAs(address(this), address(this), abi.encodeWithSelector(all[seed % all.length], seed));
         }
+    }
+
+    function shake(uint256 seed) internal {
+        dice = uint256(keccak256(abi.encode(dice, seed)));
     }
 
     function draw(uint256 least, uint256 most) internal returns (uint256) {
