@@ -153,7 +153,7 @@ sim: build
 	bin/trestle-lab sim --seeds 10000
 
 sim-gateway:
-	$(LAB_TEST) -timeout 0 -count 1 -v -run TestSample ./sim/gatewaysim -seeds 10000
+	$(LAB_TEST) -timeout 0 -count 1 -v -run 'TestSample|Replays' ./sim/gatewaysim -seeds 10000 -replays 100
 
 fuzz:
 	scripts/fuzz

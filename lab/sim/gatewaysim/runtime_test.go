@@ -19,21 +19,21 @@ type edit struct{ file, right, wrong string }
 
 // serial has a goroutine run until it blocks, and lets the fake clock move while one waits for a mutex, as those of a frozen process do.
 var serial = []edit{
-	{"proc.go", "if retake(now) != 0 {", "if false {"},
-	{"runtime2.go", "\twaitReasonSyncCondWait:          true,", "waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
+	{"runtime/proc.go", "if retake(now) != 0 {", "if false {"},
+	{"runtime/runtime2.go", "\twaitReasonSyncCondWait:          true,", "waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 }
 
 const contextFile = "../context/context.go"
 
 // repeatable takes the machine's randomness and its clock out of maps, selects, timers, mutexes, contexts and the scheduler.
 var repeatable = []edit{
-	{"rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { b.draws += 0x9e3779b97f4a7c15; x := (b.draws ^ b.draws>>30) * 0xbf58476d1ce4e5b9; x = (x ^ x>>27) * 0x94d049bb133111eb; return x ^ x>>31 }"},
-	{"synctest.go", "type synctestBubble struct {", "type synctestBubble struct { draws uint64"},
-	{"rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{1})"},
-	{"select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
-	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
-	{"sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
-	{"proc.go", "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if false {"},
+	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { b.draws += 0x9e3779b97f4a7c15; x := (b.draws ^ b.draws>>30) * 0xbf58476d1ce4e5b9; x = (x ^ x>>27) * 0x94d049bb133111eb; return x ^ x>>31 }"},
+	{"runtime/synctest.go", "type synctestBubble struct {", "type synctestBubble struct { draws uint64"},
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{1})"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
+	{"runtime/proc.go", "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if false {"},
 	// A map of over eight pointers is in the order of their addresses' hashes, so a context cancels its children by age instead.
 	{contextFile, "children map[canceler]struct{}", "born int; children map[canceler]int"},
 	{contextFile, "p.children = make(map[canceler]struct{})", "p.children = make(map[canceler]int)"},
@@ -46,12 +46,21 @@ var repeatable = []edit{
 		for _, child := range byAge {`},
 }
 
+// ordered cancels a context's children in the order of their making. Their map goes by their addresses, which vary with the threads that Go has started.
+var ordered = []edit{
+	{"context/context.go", "import (", "import (\"maps\"; \"slices\""},
+	{"context/context.go", "children map[canceler]struct{}", "made int; children map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.made++; p.children[child] = p.made"},
+	{"context/context.go", "for child := range c.children {", "for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {"},
+}
+
 // build compiles this package's tests on a runtime with those edits, and with any of the product. It changes no file: the edits
 // go through the compiler's -overlay.
 func build(t *testing.T, ofProduct ...edit) (program string) {
 	folder := t.TempDir()
 	goroot := strings.TrimSpace(string(must.Get(exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output())))
-	sources := edited(t, filepath.Join(goroot, "src/runtime"), slices.Concat(serial, repeatable))
+	sources := edited(t, filepath.Join(goroot, "src"), slices.Concat(serial, repeatable, ordered))
 	maps.Copy(sources, edited(t, productRoot, ofProduct))
 	replaced := map[string]string{}
 	for path, source := range sources {

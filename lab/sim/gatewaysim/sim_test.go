@@ -2,20 +2,18 @@ package gatewaysim_test
 
 import (
 	"flag"
-	"io"
 	"maps"
 	"os"
 	"slices"
 	"testing"
 	"time"
-
-	"trestle.example/trestle/lab/sim/gatewaysim"
 )
 
 var (
-	first  = flag.Uint64("first", 1, "the first seed of TestSample")
-	sample = flag.Uint64("seeds", 40, "how many seeds TestSample runs")
-	traced = flag.Uint64("seed", 0, "the seed of which TestTrace gives an account")
+	first   = flag.Uint64("first", 1, "the first seed of TestSample")
+	sample  = flag.Uint64("seeds", 40, "how many seeds TestSample runs")
+	replays = flag.Uint64("replays", 0, "how many seeds TestASeedReplaysExactly runs twice")
+	traced  = flag.Uint64("seed", 0, "the seed of which TestTrace gives an account")
 )
 
 // wanted are states that make the simulation worth having. Each is common enough that any sample reaches it.
@@ -48,16 +46,19 @@ func TestSample(t *testing.T) {
 	}
 }
 
+// Code that ranges over a large map of pointers would fail this only now and then, so it is left to the long search.
 func TestASeedReplaysExactly(t *testing.T) {
-	program, seen := build(t), map[string]bool{}
-	for searched := range search(t.Context(), program, 1, gatewaysim.Stories, 1) {
-		if again := play(t.Context(), program, searched.Seed, io.Discard); again.Fingerprint != searched.Fingerprint {
-			t.Errorf("seed %d ran differently a second time", searched.Seed)
+	if *replays == 0 {
+		t.Skip("it needs -replays")
+	}
+	program, seedOf := build(t), map[string]uint64{}
+	for result := range search(t.Context(), program, *first, *replays, 1) {
+		seedOf[result.Fingerprint] = result.Seed
+	}
+	for again := range search(t.Context(), program, *first, *replays, 1) {
+		if seedOf[again.Fingerprint] != again.Seed {
+			t.Errorf("seed %d ran differently a second time, or just like another", again.Seed)
 		}
-		if seen[searched.Fingerprint] {
-			t.Errorf("seed %d ran just like another", searched.Seed)
-		}
-		seen[searched.Fingerprint] = true
 	}
 }
 
