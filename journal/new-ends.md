@@ -7,13 +7,13 @@ Gas is from `make gas-table`, under Osaka unless Amsterdam is named. "Estimated"
 
 | Gas in the gateway's mix | 47ddc915 | A prototype | Target | Now | Amsterdam |
 | --- | --: | --: | --: | --: | --: |
-| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,984 | 39,431 |
-| The same, new bridge | | 21,283 | 21,500 | **21,744** | 38,192 |
+| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,992 | 39,442 |
+| The same, new bridge | | 21,283 | 21,500 | **21,752** | 38,202 |
 | Deposit and release | 1,789 | 1,470 | 1,500 | 1,474 | 2,147 |
-| Fill and repayment | | 10,256 | 10,500 | 10,279 | 18,935 |
-| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,543 | 5,919 |
+| Fill and repayment | | 10,256 | 10,500 | 10,281 | 18,936 |
+| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,600 | 5,919 |
 
-The new bridge misses by 244. [The signed burn](#orders) says what would close that, and why it was not done.
+The new bridge misses by 252. [The signed burn](#orders) says what would close that, and why it was not done.
 
 ## The split
 
@@ -33,7 +33,7 @@ Each module has its own copy of the constants, and the end's constructor compare
 Every part but the delivery module may be zero. The end then refuses its calls by name, and its kinds of entry. `deploy` passes zeros until the services can read those, and that omission is all that has to go.
 
 **What outlives a move.** `Fills`, `Rows` and the `Forwarder` ask the Inbox who the end is, so a handover from an old end, which knows only three permanent contracts, needs nothing new.
-A successor's constructor refuses to drop one. The two switches, closed deposits and open onward burns, are copied in `takeOver`.
+A successor's constructor refuses to drop one, or to replace the first two. The two switches, closed deposits and open onward burns, are copied in `takeOver`.
 
 **Wrong guesses.**
 - The first split made a mint with its own header 5.2% dearer, and a lone release 3.8%. The cause was not the module. It was a variable item size in the loop over spans, and a scratch buffer sized for the largest item.
@@ -97,7 +97,7 @@ The table's row is a wider measure: the same mints on an end with every part and
 | A purse for each refund address (the prototype) | 55,739 | The second leg's refund went to its depositor, so each address needed a depositor of its own |
 | The first Vault calls the second, and catches a failure | not built | A submitter's gas could choose the outcome, a short pause would turn transfers back, and another route's code would run inside a delivery |
 | One segment and one `Queued` for each entry | about 8,000, estimated | A segment costs 2,500 and a log 4,000 |
-| **A `Forwarder`, with the refund address in each item** | 4,543 | Chosen. among 100 it is 7,878, and alone 345,626 |
+| **A `Forwarder`, with the refund address in each item** | 4,600 | Chosen. among 100 it is 7,950, and alone 346,527 |
 
 What removed the purses is that the second Vault writes the refund address into the entry's header, so its own Escrow refunds that address.
 What removed the segments and logs is that a header with no sender stands for many, whose senders are in the items or the note.
@@ -136,6 +136,26 @@ A token that burns all of its gas when it refuses would stop a lane for as long 
 | The Sponsor's margin of 50,000, and 20,000 in `depositPacked` | A cold call with value costs 14,300 |
 | An order's own gas | Too little only passes the order over |
 | A mint | It has no fixed amount. A test tries every gas limit in steps of 10,000, with both tokens |
+
+## What two reviews changed
+
+Both reviews began once the features were written, and each found a way to take the Forwarder's dollars that no test or fuzzer had. No deployed bridge had a Forwarder.
+
+| Found | Change |
+| --- | --- |
+| Two unknown parcels, each too short for a transfer, made one between them | An unknown parcel is skipped before its bytes are touched |
+| Parcels can share their bytes in calldata, and overflowed a buffer that was sized by the call | The Forwarder and `Filling` add up the lengths first |
+| A false second route could deliver a parcel in the middle of `forward`, and pass its dollars off as its own | `hold` takes the reentrancy guard |
+| With 85% of a slot's state gas left, the probe saw Osaka's price. The first test's steps of 50,000 missed that gap | It probes two slots, once in a transaction |
+| An empty Forwarder is a new holder, so a want of state gas turned onward burns back | Its row gets the same check as a payout |
+| A stranger could expire a busy sender's orders, by submitting every 64th first | An order can name its `submitter` |
+| A filled deposit that was refunded looked like one that was never paid | `NotRepaid` |
+| A contract's default refund address may be nobody's on Ashgrove | A contract must name one |
+| A bug in the Forwarder could never have been mended | A move may replace it |
+| One command of the guardian's is to pause every route, and it could not pause | It can. A rogue guardian can therefore stop the bridge until it is replaced, where before it could only block changes |
+
+**Not fixed.** A stranger whose row is refunded has used it up and paid nothing. That takes a refused recipient, or 26 hours without a mint. The Vault cannot tell which row a refund is for, short of storing each row's entry and searching for it at every refund.
+So `IRows` has every payer go on to one derived text, and the payroll must check the outcome of a row that another has paid.
 
 ## Not built
 

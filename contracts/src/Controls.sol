@@ -24,7 +24,9 @@ abstract contract Controls is IControls, Core {
     }
 
     function pause() public {
-        if (!governance.isMonitor(msg.sender) && msg.sender != governance.admin()) revert NotMonitor(msg.sender);
+        if (
+            !governance.isMonitor(msg.sender) && msg.sender != governance.admin() && msg.sender != governance.guardian()
+        ) revert NotMonitor(msg.sender);
         // SECURITY: a pause that lands just after a handover must not pass for done.
         if (_phase == Phase.Retired) revert WrongPhase(_phase);
         _setPaused();

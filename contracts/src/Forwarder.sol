@@ -44,7 +44,12 @@ contract Forwarder is IForwarder, Record, Governed, ReentrancyGuardTransient {
         if (!_reentrancyGuardEntered()) revert NothingWaiting();
     }
 
-    function hold(uint8 lane, uint64 first, uint40 chainId, bytes calldata transfers) external onlyEndpoint {
+    /// @dev SECURITY: in the middle of `forward`, a second route could pass these dollars off as ones that it has left here.
+    function hold(uint8 lane, uint64 first, uint40 chainId, bytes calldata transfers)
+        external
+        onlyEndpoint
+        nonReentrant
+    {
         uint40 forwardBy = SafeCast.toUint40(block.timestamp + TIME_TO_FORWARD);
         // An epoch delivers each number once, so no two parcels are equal.
         Parcel memory parcel = Parcel(inbox.epoch(), lane, first, chainId, forwardBy, transfers);

@@ -106,6 +106,7 @@ contract Minter is IMinter, Burning, Endpoint {
     function burnPacked(
         uint256 chainId,
         address feeRecipient,
+        address submitter,
         bytes calldata table,
         bytes calldata orders,
         Link calldata link

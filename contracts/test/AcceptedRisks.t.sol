@@ -13,8 +13,8 @@ contract AcceptedRisksTest is AtMinter {
         pause(end);
         callAs(admin, address(governance), abi.encodeCall(IGovernance.setMonitor, (monitor, false)));
         resume(end);
-        vm.expectRevert(err(IControls.NotMonitor.selector, guardian));
         callAs(guardian, address(end), abi.encodeCall(IControls.pause, ()));
+        resume(end);
         submit(end, signed(inLane(2, entry(mallory, MAX_AMOUNT))));
         vm.assertEq(token.balanceOf(mallory), MAX_AMOUNT);
     }

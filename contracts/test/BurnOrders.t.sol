@@ -91,7 +91,7 @@ contract BurnOrdersTest is Orders, Circle {
         index = bound(index, 0, 85);
         order[index] ^= bytes1(uint8(bound(bits, 1, 255)));
         if (Wire.read(order, 5, 3) > 1) vm.expectRevert();
-        minter.burnPacked(ASHGROVE, collector, table, order, Link(0, 0, ""));
+        minter.burnPacked(ASHGROVE, collector, address(0), table, order, Link(0, 0, ""));
         assertSpent(0, 0);
     }
 
@@ -99,8 +99,8 @@ contract BurnOrdersTest is Orders, Circle {
         bytes memory order = toBob(100e6, 5, 1);
         vm.assertEq(burnPacked(CEDAR, table, order), 0);
         vm.assertEq(burnPacked(ASHGROVE, abi.encodePacked(mallory), order), 0);
-        vm.assertEq(minter.burnPacked(ASHGROVE, mallory, table, order, Link(0, 0, "")), 0);
-        vm.assertEq(minter.burnPacked(ASHGROVE, address(0), table, order, Link(0, 0, "")), 0);
+        vm.assertEq(minter.burnPacked(ASHGROVE, mallory, address(0), table, order, Link(0, 0, "")), 0);
+        vm.assertEq(minter.burnPacked(ASHGROVE, address(0), address(0), table, order, Link(0, 0, "")), 0);
         assertSpent(0, 0);
     }
 
@@ -137,11 +137,18 @@ contract BurnOrdersTest is Orders, Circle {
         assertSpent(100e6, 5);
     }
 
+    /// @dev Version 1's token needs an allowance for a fee, and none for a burn.
+    function testAnOwnerWithoutAFeeIsLeftToTheMint() public {
+        bytes memory orders = bytes.concat(packedBurn(7, burnOf(bob, UNIT, 5, 1), 0, FOREVER), toBob(UNIT, 0, 1));
+        vm.mockCall(address(backed), abi.encodeCall(IERC20.balanceOf, alice), abi.encode(0));
+        vm.assertEq(burnPacked(ASHGROVE, table, orders), 1);
+    }
+
     function testARepairEndsPackedOrders() public {
         bytes memory order = toBob(UNIT, 5, 1);
         pause(minter);
         vm.expectRevert(err(IControls.BridgePaused.selector));
-        minter.burnPacked(ASHGROVE, collector, table, order, Link(0, 0, ""));
+        minter.burnPacked(ASHGROVE, collector, address(0), table, order, Link(0, 0, ""));
         repair(minter, emptyPlan(minter));
         resume(minter);
         vm.assertEq(burnPacked(ASHGROVE, table, order), 0);
@@ -152,8 +159,8 @@ contract BurnOrdersTest is Orders, Circle {
         govern(minter, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1)));
         bytes memory orders = bytes.concat(toBob(UNIT, 0, 1), toBob(UNIT, 0, 1), toBob(2_000e6, 0, 2));
         vm.expectRevert(err(IOutbox.WrongFee.selector, 10 gwei, 11 gwei));
-        minter.burnPacked{value: 10 gwei}(ASHGROVE, collector, table, orders, Link(0, 0, ""));
-        minter.burnPacked{value: 1 ether}(ASHGROVE, collector, table, orders, Link(0, "id", "tags"));
+        minter.burnPacked{value: 10 gwei}(ASHGROVE, collector, address(0), table, orders, Link(0, 0, ""));
+        minter.burnPacked{value: 1 ether}(ASHGROVE, collector, address(0), table, orders, Link(0, "id", "tags"));
         vm.assertEq(address(minter).balance, 11 gwei);
         vm.assertEq(minter.references().lastLink(address(this)).blockNumber, vm.getBlockNumber());
     }
@@ -163,11 +170,11 @@ contract BurnOrdersTest is Orders, Circle {
         order.feeRecipient = address(minter);
         bytes memory packed = packedBurn(ALICE_KEY, order, 0, FOREVER);
         vm.expectRevert(err(IOutbox.MalformedBatch.selector));
-        minter.burnPacked(ASHGROVE, collector, table, bytes.concat(packed, "x"), Link(0, 0, ""));
+        minter.burnPacked(ASHGROVE, collector, address(0), table, bytes.concat(packed, "x"), Link(0, 0, ""));
         vm.expectRevert(err(IOutbox.MalformedBatch.selector));
-        minter.burnPacked(ASHGROVE, collector, bytes.concat(table, "x"), packed, Link(0, 0, ""));
+        minter.burnPacked(ASHGROVE, collector, address(0), bytes.concat(table, "x"), packed, Link(0, 0, ""));
         vm.expectRevert(err(IOutbox.BadRecipient.selector, address(minter)));
-        minter.burnPacked(ASHGROVE, address(minter), table, packed, Link(0, 0, ""));
+        minter.burnPacked(ASHGROVE, address(minter), address(0), table, packed, Link(0, 0, ""));
 
         Authorization memory own = Authorization(alice, FOREVER, 0, "");
         vm.startPrank(alice);
@@ -180,7 +187,8 @@ contract BurnOrdersTest is Orders, Circle {
     function testAContractAccountSignsAnOnwardOrderWithAFee() public {
         address wallet = address(new Wallet());
         callAs(alice, address(backed), abi.encodeCall(IERC20.transfer, (wallet, 100e6 + 5)));
-        IBurnOrders.BurnOrder memory order = IBurnOrders.BurnOrder(CEDAR, bob, 100e6, 5, collector, mallory, "invoice");
+        IBurnOrders.BurnOrder memory order =
+            IBurnOrders.BurnOrder(CEDAR, bob, 100e6, 5, collector, mallory, address(0), "invoice");
         Authorization memory authorization = Authorization(wallet, FOREVER, 0, "");
         vm.assertEq(minter.burnOrderDigest(order, authorization), hashOf(order, authorization));
         vm.expectRevert(err(IReferences.BadAuthorization.selector, wallet));
@@ -195,6 +203,25 @@ contract BurnOrdersTest is Orders, Circle {
         vm.assertEq(queued[BRINDLE][0], Wire.pack(Entry(ONWARD_BURN, mallory, uint40(CEDAR), bob, 100e6)));
         vm.expectPartialRevert(IReferences.ReferenceUsed.selector);
         minter.burnOrder(order, authorization);
+    }
+
+    /// @dev Otherwise a stranger could expire an owner's orders, by submitting every 64th first.
+    function testOnlyItsSubmitterMakesAnOrderThatNamesOne() public {
+        IBurnOrders.BurnOrder memory order = burnOf(bob, UNIT, 0, 1);
+        order.submitter = address(this);
+        bytes memory packed = packedBurn(ALICE_KEY, order, 0, FOREVER);
+        Authorization memory authorization = Authorization(alice, FOREVER, 0, "");
+        authorization.signature = Wire.sign(ALICE_KEY, hashOf(order, authorization));
+
+        vm.startPrank(mallory);
+        vm.assertEq(minter.burnPacked(ASHGROVE, collector, address(0), table, packed, Link(0, 0, "")), 0);
+        vm.assertEq(minter.burnPacked(ASHGROVE, collector, mallory, table, packed, Link(0, 0, "")), 0);
+        vm.expectRevert(err(IBurnOrders.NotSubmitter.selector, mallory));
+        minter.burnPacked(ASHGROVE, collector, address(this), table, packed, Link(0, 0, ""));
+        vm.expectRevert(err(IBurnOrders.NotSubmitter.selector, mallory));
+        minter.burnOrder(order, authorization);
+        vm.stopPrank();
+        vm.assertEq(minter.burnPacked(ASHGROVE, collector, address(this), table, packed, Link(0, 0, "")), 1);
     }
 
     function testBothFormsShareTheWindow() public {

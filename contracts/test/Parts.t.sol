@@ -44,7 +44,7 @@ contract FewestPartsTest is Fixture {
         lacks("onward", vault, abi.encodeCall(vault.closeDeposits, ()));
         lacks("batches", minter, abi.encodeCall(minter.burnRows, (ASHGROVE, batch)));
         lacks("orders", minter, abi.encodeCall(minter.burnOrder, (burning, a)));
-        lacks("orders", minter, abi.encodeCall(minter.burnPacked, (ASHGROVE, bob, "", "", link)));
+        lacks("orders", minter, abi.encodeCall(minter.burnPacked, (ASHGROVE, bob, address(0), "", "", link)));
         lacks("onward", minter, abi.encodeCall(minter.burnOnward, (7, bob, batch)));
         lacks("onward", minter, abi.encodeCall(minter.setOnwardOpen, true));
         lacks("filling", minter, abi.encodeCall(minter.fill, (0, new IFilling.Lot[](0))));
@@ -111,7 +111,7 @@ contract PartsTest is Fixture {
 
         caller.add(address(minter), abi.encodeCall(minter.burnRows, (ASHGROVE, batch)));
         caller.add(address(minter), abi.encodeCall(minter.burnOrder, (burning, a)));
-        caller.add(address(minter), abi.encodeCall(minter.burnPacked, (ASHGROVE, bob, "", "", link)));
+        caller.add(address(minter), abi.encodeCall(minter.burnPacked, (ASHGROVE, bob, address(0), "", "", link)));
         caller.add(address(minter), abi.encodeCall(minter.burnOnward, (7, bob, batch)));
         caller.add(address(minter), abi.encodeCall(minter.fill, (0, new IFilling.Lot[](0))));
         caller.add(address(minter), abi.encodeCall(minter.deliverLots, (new IDelivery.Attestation[](0), runs, "")));

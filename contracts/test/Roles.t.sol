@@ -36,8 +36,15 @@ abstract contract RolesTest is OneEnd {
         vm.assertEq(abi.encode(end.lastPause()), abi.encode(3, 5, 7, 9));
     }
 
+    function testTheGuardianPausesAndCannotResume() public {
+        callAs(guardian, address(end), abi.encodeCall(IControls.pause, ()));
+        vm.assertTrue(end.paused());
+        vm.expectRevert(err(IGoverned.NotAdmin.selector, guardian));
+        callAs(guardian, address(end), abi.encodeCall(IControls.resume, (1, 0)));
+    }
+
     function testNobodyElsePauses() public {
-        address[3] memory callers = [mallory, guardian, vm.addr(signerKeys[0])];
+        address[2] memory callers = [mallory, vm.addr(signerKeys[0])];
         for (uint256 i; i < callers.length; i++) {
             vm.expectRevert(err(IControls.NotMonitor.selector, callers[i]));
             vm.prank(callers[i]);

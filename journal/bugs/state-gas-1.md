@@ -15,4 +15,4 @@ Test: go test -C lab ./gas -run TestNoChoiceOfGasTurnsAPayoutIntoADebt
 
 **Limits.** A Vault that has not moved keeps the fault, unless its `payout_gas` is the default or more. The check allows for a token that fills up to four slots in a transfer; USDC fills one.
 
-**Cost.** Under Osaka, about 2,500 gas for each chunk with a refused payout. Under Amsterdam, each refused payout is offered once more.
+**Cost.** Under Osaka, about 5,000 gas for a delivery with a refused payout. Under Amsterdam, each refused payout is offered once more.

@@ -159,14 +159,14 @@ func (e *end) burn(t traffic, owners []keys.Key, atOnce int, calls packedBurns) 
 			row, amount, number := t.IntN(partners), calls.amount(), calls.number(i)
 			signature := e.sign(owner, minterABI.PackBurnOrderDigest(bindings.IBurnOrdersBurnOrder{
 				ChainId: big.NewInt(calls.chainID), Recipient: partner(row), Amount: big.NewInt(int64(amount)),
-				Fee: big.NewInt(int64(calls.fee)), FeeRecipient: feeRecipient, Ref: protocol.Window.Ref(uint64(number)),
+				Fee: big.NewInt(int64(calls.fee)), FeeRecipient: feeRecipient, Submitter: user, Ref: protocol.Window.Ref(uint64(number)),
 			}, bindings.Authorization{ValidBefore: validBefore}))
 			signature[32] |= (signature[64] - 27) << 7 // EIP-2098
 			orders = binary.BigEndian.AppendUint32(append(protocol.AppendUint40(orders, uint64(amount)), 0, 0, byte(row)), number)
 			orders = append(protocol.AppendUint40(protocol.AppendUint40(orders, validBefore.Uint64()), uint64(calls.fee)), signature[:64]...)
 			left[owner.Address()] = cmp.Or(left[owner.Address()], e.balance(owner.Address())) - amount - calls.fee
 		}
-		gas += e.call(e.Bridge, minterABI.PackBurnPacked(big.NewInt(calls.chainID), feeRecipient, table, orders, e.nextLink(t.bytes(tagSize*len(part)))))
+		gas += e.call(e.Bridge, minterABI.PackBurnPacked(big.NewInt(calls.chainID), feeRecipient, user, table, orders, e.nextLink(t.bytes(tagSize*len(part)))))
 		for owner, want := range left {
 			e.expect(owner, want)
 		}

@@ -41,7 +41,7 @@ interface IControls is IGoverned {
     error WindingDown();
     error BadLaneLimits();
 
-    /// @notice Stops deliveries, new transfers and the paying of debts. For a monitor or the admin.
+    /// @notice Stops deliveries, new transfers and the paying of debts. For a monitor, the admin or the guardian.
     /// Pausing twice is no error, since several monitors may race. Pausing a retired end is one, since it stops nothing.
     function pause() external;
 

@@ -67,6 +67,8 @@ interface IBurnOrders is IOrderFees {
     /// @param chainId The ledger on which `recipient` is paid. If it is not Ashgrove, this is an onward burn.
     /// @param refundTo Who gets the dollars on Ashgrove if an onward burn goes no further. Zero means the owner,
     /// unless that is a contract.
+    /// @param submitter Who alone may submit it, or zero for anyone. An owner with over 64 orders under way should name
+    /// one, or a stranger could submit the later ones first, and so expire the others in the window.
     struct BurnOrder {
         uint256 chainId;
         address recipient;
@@ -74,8 +76,11 @@ interface IBurnOrders is IOrderFees {
         uint256 fee;
         address feeRecipient;
         address refundTo;
+        address submitter;
         bytes32 ref;
     }
+
+    error NotSubmitter(address caller);
 
     /// @notice `IMinter.burnFor` with a fee and an onward route. The owner may be a contract (ERC-1271). A fee needs an
     /// allowance where `IMinter.payMany` does.
@@ -90,7 +95,7 @@ interface IBurnOrders is IOrderFees {
     /// Each is signed with an `owner` and a `refundTo` of zero, which both mean whoever signed. Its `ref` is a number in
     /// the owner's window, and its `batches` is the `repairMark`. An order with a fee needs a balance that also covers its
     /// owner's other orders in the call. Unless the token is its own mint, it needs such an allowance too.
-    /// @param chainId That of every order, as `feeRecipient` is.
+    /// @param chainId That of every order, as `feeRecipient` and `submitter` are. With no `feeRecipient`, no fee is taken.
     /// @param table The recipients, of 20 bytes each.
     /// @param orders 86 bytes each: amount (5), row of the table (3), number (4), `validBefore` (5), fee (5), and the
     /// signature of `burnOrderDigest` in the form of EIP-2098 (64).
@@ -99,13 +104,14 @@ interface IBurnOrders is IOrderFees {
     function burnPacked(
         uint256 chainId,
         address feeRecipient,
+        address submitter,
         bytes calldata table,
         bytes calldata orders,
         Link calldata link
     ) external payable returns (uint256 burned);
 
     /// @notice The EIP-712 digest of `BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,
-    /// address feeRecipient,address refundTo,bytes32 ref,uint256 validBefore,bytes32 batches)`.
+    /// address feeRecipient,address refundTo,address submitter,bytes32 ref,uint256 validBefore,bytes32 batches)`.
     function burnOrderDigest(BurnOrder calldata order, Authorization calldata authorization)
         external
         view

@@ -6,8 +6,12 @@ import {Batch} from "./Types.sol";
 /// @notice Lets a payroll's row be paid once, whoever pays it. It outlives every move.
 ///
 /// A *row* is a text reference, a recipient, and the least amount that the recipient gets. So a stranger can use one up
-/// only by making that very payment. Only `depositRows` and `burnRows` use rows up, each on its own ledger. An instant
-/// payment uses none, so a row must not be paid as one. Like a reference, a row stays used if its deposit is refunded.
+/// only by sending that very payment. Only `depositRows` and `burnRows` use rows up, each on its own ledger. An instant
+/// payment uses none, so a row must not be paid as one.
+///
+/// A row stays used if its deposit is refunded, whoever sent it. So a used row is paid only once its payer's deposit, which
+/// has that text in that block, is minted or filled. After a refund, every payer goes on to the row whose text is the
+/// Keccak-256 of this one's, and that too is sent once.
 interface IRows {
     /// @notice Who paid a row, and in which block. Both are zero if nobody has.
     struct Payer {

@@ -5,7 +5,7 @@ import {Refs} from "./Refs.sol";
 import {TypedData} from "./TypedData.sol";
 
 bytes32 constant BURN_ORDER_TYPE = keccak256(
-    "BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,address feeRecipient,address refundTo,bytes32 ref,uint256 validBefore,bytes32 batches)"
+    "BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,address feeRecipient,address refundTo,address submitter,bytes32 ref,uint256 validBefore,bytes32 batches)"
 );
 uint256 constant PACKED_SIZE = 86;
 
@@ -18,6 +18,7 @@ library PackedBurns {
     struct Common {
         uint256 chainId;
         address feeRecipient;
+        address submitter;
         bytes32 repairMark;
         uint256 least;
         uint256 most;
@@ -37,12 +38,12 @@ library PackedBurns {
         view
         returns (uint256[] memory found)
     {
-        // The message (11 words), the digest's input (3), the input of ecrecover (4), and the range of amounts.
-        uint256[20] memory m;
+        // The message (12 words), the digest's input (3), the input of ecrecover (4), and the range of amounts.
+        uint256[21] memory m;
         (m[0], m[2], m[6]) = (uint256(BURN_ORDER_TYPE), common.chainId, uint160(common.feeRecipient));
-        (m[8], m[10]) = (uint256(Refs.inWindow(0)), uint256(common.repairMark));
-        (m[11], m[12]) = (0x1901, uint256(TypedData.domain(address(this))));
-        (m[18], m[19]) = (common.least, common.most - common.least);
+        (m[8], m[9], m[11]) = (uint160(common.submitter), uint256(Refs.inWindow(0)), uint256(common.repairMark));
+        (m[12], m[13]) = (0x1901, uint256(TypedData.domain(address(this))));
+        (m[19], m[20]) = (common.least, common.most - common.least);
         found = new uint256[](orders.length / PACKED_SIZE);
         assembly ("memory-safe") {
             function run(p, end, out, s, rows) {
@@ -50,26 +51,26 @@ library PackedBurns {
                     if eq(p, end) { leave }
                     // A field is copied to the end of its word, whose other bytes never change.
                     calldatacopy(add(s, 155), p, 5)
-                    calldatacopy(add(s, 284), add(p, 8), 4)
-                    calldatacopy(add(s, 315), add(p, 12), 5)
+                    calldatacopy(add(s, 316), add(p, 8), 4)
+                    calldatacopy(add(s, 347), add(p, 12), 5)
                     calldatacopy(add(s, 187), add(p, 17), 5)
                     let low := shr(160, calldataload(p))
                     let row := and(shr(32, low), 0xffffff)
                     if iszero(lt(row, mload(rows))) { revert(0, 0) }
                     row := shr(96, mload(add(add(rows, 32), shl(5, row))))
                     mstore(add(s, 96), row)
-                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(s, 576))), mload(add(s, 608))))
+                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(s, 608))), mload(add(s, 640))))
 
-                    mstore(add(s, 416), keccak256(s, 352))
-                    mstore(add(s, 448), keccak256(add(s, 382), 66))
+                    mstore(add(s, 448), keccak256(s, 384))
+                    mstore(add(s, 480), keccak256(add(s, 414), 66))
                     row := calldataload(add(p, 54))
-                    mstore(add(s, 480), add(27, shr(255, row)))
-                    mstore(add(s, 512), calldataload(add(p, 22)))
-                    mstore(add(s, 544), shr(1, shl(1, row)))
+                    mstore(add(s, 512), add(27, shr(255, row)))
+                    mstore(add(s, 544), calldataload(add(p, 22)))
+                    mstore(add(s, 576), shr(1, shl(1, row)))
                     // It fails only for want of gas, and then leaves too little to go on.
-                    pop(staticcall(gas(), 1, add(s, 448), 128, 0, 32))
+                    pop(staticcall(gas(), 1, add(s, 480), 128, 0, 32))
 
-                    row := and(gt(gt(mload(add(s, 288)), timestamp()), isBad), shr(5, returndatasize()))
+                    row := and(gt(gt(mload(add(s, 320)), timestamp()), isBad), shr(5, returndatasize()))
                     out := add(out, 32)
                     mstore(out, mul(or(shl(96, mload(0)), low), row))
                 }

@@ -34,6 +34,7 @@ contract BurnOrders is IBurnOrders, Burning, Spooling, Module {
     {}
 
     function burnOrder(BurnOrder calldata order, Authorization calldata authorization) external payable nonReentrant {
+        _checkSubmitter(order.submitter);
         address owner = authorization.owner;
         bytes memory note = _authorize(authorization, order.ref, burnOrderDigest(order, authorization));
         bytes26 header =
@@ -51,16 +52,20 @@ contract BurnOrders is IBurnOrders, Burning, Spooling, Module {
     function burnPacked(
         uint256 chainId,
         address feeRecipient,
+        address submitter,
         bytes calldata table,
         bytes calldata orders,
         Link calldata link
     ) external payable nonReentrant returns (uint256 burned) {
         _checkRunning();
+        _checkSubmitter(submitter);
         if (link.id != 0) REFERENCES.link(msg.sender, link);
         bytes26 header = chainId == REMOTE_CHAIN_ID ? BURN_HEADER : _onwardHeader(chainId);
 
+        PackedBurns.Common memory common =
+            PackedBurns.Common(chainId, feeRecipient, submitter, _repairMark(), _minimum, MAX_AMOUNT);
         uint256 fees;
-        (burned,, fees) = _spool(_redeem(chainId, feeRecipient, _recipientsIn(table), orders), address(0), header);
+        (burned,, fees) = _spool(_redeem(common, _recipientsIn(table), orders), address(0), header);
         _takeFee(fees);
     }
 
@@ -75,6 +80,10 @@ contract BurnOrders is IBurnOrders, Burning, Spooling, Module {
         return TypedData.digest(address(this), fields);
     }
 
+    function _checkSubmitter(address submitter) private view {
+        if (submitter != address(0) && submitter != msg.sender) revert NotSubmitter(msg.sender);
+    }
+
     /// @dev A dead end's row is zero.
     function _recipientsIn(bytes calldata table) private view returns (uint256[] memory recipients) {
         if (table.length % 20 != 0) revert IOutbox.MalformedBatch();
@@ -86,18 +95,16 @@ contract BurnOrders is IBurnOrders, Burning, Spooling, Module {
     }
 
     /// @dev Burns the orders that can be made, and takes their fees.
-    function _redeem(uint256 chainId, address feeRecipient, uint256[] memory recipients, bytes calldata orders)
+    function _redeem(PackedBurns.Common memory common, uint256[] memory recipients, bytes calldata orders)
         private
         returns (Spool memory)
     {
         if (orders.length % PACKED_SIZE != 0) revert IOutbox.MalformedBatch();
-        uint256[] memory debits = PackedBurns.debits(
-            PackedBurns.Common(chainId, feeRecipient, _repairMark(), _minimum, MAX_AMOUNT), orders, recipients
-        );
+        uint256[] memory debits = PackedBurns.debits(common, orders, recipients);
         // An order that names nobody to collect its fee pays none.
-        bool hasFees = feeRecipient != address(0) && _dropUnfunded(debits, orders);
+        bool hasFees = common.feeRecipient != address(0) && _dropUnfunded(debits, orders);
         uint256[] memory usedBefore = _redeemMany(debits);
-        if (hasFees) _collect(feeRecipient, debits, usedBefore, orders);
+        if (hasFees) _collect(common.feeRecipient, debits, usedBefore, orders);
         return _newSpool(debits, usedBefore, recipients);
     }
 

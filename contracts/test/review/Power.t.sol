@@ -94,11 +94,9 @@ contract SafeRolesTest is Fixture {
         address safe = address(_admin.safe);
         vm.expectRevert(err(IControls.NotMonitor.selector, safe));
         callAs(safe, address(vault), abi.encodeCall(IControls.pause, ()));
-        vm.assertFalse(
-            submit(
-                _guardian, signed(_guardian, command(_guardian, address(vault), abi.encodeCall(IControls.pause, ())))
-            )
-        );
+        safe = address(_guardian.safe);
+        vm.expectRevert(err(IControls.NotMonitor.selector, safe));
+        callAs(safe, address(vault), abi.encodeCall(IControls.pause, ()));
         vm.assertFalse(vault.paused());
     }
 

@@ -13,7 +13,7 @@ abstract contract Orders is Fixture {
 
     function hashOf(IBurnOrders.BurnOrder memory order, Authorization memory a) internal view returns (bytes32) {
         bytes32 typeHash = keccak256(
-            "BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,address feeRecipient,address refundTo,bytes32 ref,uint256 validBefore,bytes32 batches)"
+            "BurnOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint256 fee,address feeRecipient,address refundTo,address submitter,bytes32 ref,uint256 validBefore,bytes32 batches)"
         );
         bytes32 message = keccak256(abi.encode(typeHash, a.owner, order, a.validBefore, a.batches));
         return Wire.digest("Trestle", BRINDLE, address(minter), message);
@@ -33,7 +33,9 @@ abstract contract Orders is Fixture {
         pure
         returns (IBurnOrders.BurnOrder memory)
     {
-        return IBurnOrders.BurnOrder(ASHGROVE, recipient, amount, fee, collector, address(0), Wire.numbered(0, number));
+        return IBurnOrders.BurnOrder(
+            ASHGROVE, recipient, amount, fee, collector, address(0), address(0), Wire.numbered(0, number)
+        );
     }
 
     /// @dev One order of `burnPacked`.
@@ -67,7 +69,7 @@ abstract contract Orders is Fixture {
     function burnPacked(uint256 chainId, bytes memory table, bytes memory orders) internal returns (uint256 burned) {
         on(minter);
         vm.recordLogs();
-        burned = minter.burnPacked(chainId, collector, table, orders, Link(0, 0, ""));
+        burned = minter.burnPacked(chainId, collector, address(0), table, orders, Link(0, 0, ""));
         noteQueued();
     }
 }
