@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/protocol"
 )
 
 // withKeys leaves the key "1" pruned, and "2" stored.
@@ -138,4 +139,19 @@ func TestABackupNeitherCopiesDamageNorHidesItsOwn(t *testing.T) {
 	f.is(f.BackUp(t.Context(), filepath.Join(folder, "next.db")), errCorrupt)
 	f.is(errOf(os.Stat(filepath.Join(folder, "next.db"))), os.ErrNotExist)
 	f.is(f.tryAccept("new"), ErrStale)
+}
+
+func TestADamagedLogOfACrashedGatewayLosesNothingUnnoticed(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+	for _, key := range []string{"first", "the damaged one", "later", "last"} {
+		f.is(f.tryAccept(key), nil)
+	}
+	file, log := ok(os.ReadFile(f.location)), ok(os.ReadFile(f.db.LogPath))
+	f.Close()
+	log[bytes.Index(log, []byte("the damaged one"))] ^= 1
+	f.is(os.WriteFile(f.location, file, 0o600), nil)
+	f.is(os.WriteFile(f.db.LogPath, log, 0o600), nil)
+	f.is(errOf(Inspect(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
+	f.is(errOf(Open(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
 }

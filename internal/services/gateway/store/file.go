@@ -114,7 +114,7 @@ func (f *file) needChecksums(ctx context.Context, doubt string, isAlone bool) er
 
 func (f *file) close() { _, _ = f.handle.Close(), f.inUse.Close() } // Neither has been written to.
 
-// doubt returns why the database may have lost data, or "". It also says whether any log beside the file is another file's.
+// doubt returns why the database may have lost data, or "". It also says whether any log beside the file is another file's, and fails if its own is damaged.
 func (f *file) doubt() (why string, isOtherLog bool, _ error) {
 	last, born, err := f.readStamp()
 	isStamped := err == nil
@@ -129,7 +129,10 @@ func (f *file) doubt() (why string, isOtherLog bool, _ error) {
 	case isBackup, !isStamped && generation > 0, last.Born != born:
 		return isCopy, isBackup, nil
 	}
-	return last.Doubt, false, nil
+	if err = database.CheckLog(f.path); database.IsCorrupt(err) {
+		err = damaged(err.Error())
+	}
+	return last.Doubt, false, err
 }
 
 // inspect is doubt, but also records it, and sets aside another file's log.
