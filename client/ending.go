@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // refusedFor is how long an order that the ledger refuses, or that is withheld, waits before it is judged again.
@@ -53,6 +54,25 @@ func (s *Sponsor) keepSendable(ctx context.Context, at *view, offers []*Offer) (
 		}
 	}
 	return sendable, nil
+}
+
+// dateEnds sets the Final of those offers that have ended.
+func (s *Sponsor) dateEnds(ctx context.Context, at *view, offers []*Offer) error {
+	ended := slices.DeleteFunc(offers, func(o *Offer) bool { return !o.IsPaid() && (o.Err == nil || o.Wait != 0) })
+	if len(ended) == 0 {
+		return nil
+	}
+	rule, err := at.rule(ctx)
+	if err != nil {
+		return err
+	}
+	final, err := at.header(ctx, rule.FinalBlock(0, at.head.Number))
+	var blocks [len(protocol.Sides)]transfer.Block
+	blocks[s.direction.Source()] = transfer.Block{Number: final.Number, Hash: final.Hash, Time: final.Time}
+	for _, o := range ended {
+		o.Final = transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle])
+	}
+	return err
 }
 
 // isValidSignature is both the selector and the answer of ERC-1271.

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Sponsor is SubmitBatch for a service with a steady stream of orders, which stores each batch between judging and sending it.
@@ -46,6 +47,8 @@ type Offer struct {
 	Err error
 	// Wait says when to judge the order again. It is zero with an Err only once final blocks show that the ledger will never pay the order.
 	Wait time.Duration
+	// Final has its ledger's newest block that is final in any lane, once Judge has found that the order is paid or never will be.
+	Final transfer.AsOf
 	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of commit 530cbd75 do.
 	MayBeStale bool
 	// IsOwn means that MadeBy has found that the sponsor's key sent the transaction which paid the order.
@@ -108,8 +111,12 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	if err != nil {
 		return nil, 0, err
 	}
+	judged := slices.Clone(offers)
 	if offers, err = s.keepUnused(ctx, at, offers); err == nil {
 		offers, err = s.keepSendable(ctx, at, offers)
+	}
+	if err == nil {
+		err = s.dateEnds(ctx, at, judged)
 	}
 	if err == nil && (s.direction != protocol.Deposits || !ends.isWindingDown()) {
 		err = cmp.Or(ends.checkOpen(), at.checkDollar(ctx))

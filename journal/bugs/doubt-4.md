@@ -1,11 +1,19 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/treasury -run TestAFailedOrderThatADeepReorgLetsBePaidIsListed
 
-# A failed order that a deep reorg lets be paid is in no list
+# A failed order that a deep reorg let be paid was in no list
 
-**Found by** the same simulation as [doubt-1](doubt-1.md). A customer's order has failed or been cancelled, because a final block used its reference in another way. A reorg that is deeper than a lane waits drops that block,
-and somebody else who holds the signed order submits it before a repair. The customer's money moves as she signed, and the gateway goes on saying that it was not paid. The treasury's payments cannot do that, since nobody else holds them.
+**Found by** the same simulation as [doubt-1](doubt-1.md). A customer's order has failed or been cancelled, because a final block was past its deadline or used its reference in another way. A reorg that is deeper than a lane waits drops that block,
+and somebody else who holds the signed order submits it before a repair. The customer's money moves as she signed, and the gateway went on saying that it was not paid. The treasury's payments cannot do that, since nobody else holds them.
 
-**Cause.** [The check of ends](../payments-in-doubt.md) compares those that name a transaction. A failure names none, and records no block.
+**Cause.** [The check of ends](../payments-in-doubt.md) compared those that name a transaction. A failure names none, and recorded no block.
 
-**Left to try.** No fix has been built. A failure's event would have to record the final block that it rests on, and a payment that is in no batch would need a way to be in doubt.
+**Fix.** The event of such an end records its ledger's newest final block. If that block is dropped, the order is in doubt, whatever the ledger shows, since it may be paid later. It keeps its status, and is not pruned.
+It can be settled once its transfer has ended or it has expired.
+
+**Options.** Listing every failure after the last checkpoint that stands needs no block. But a failure can rest on a later block than any checkpoint has, and an interrupted check would forget that it had to list them.
+Asking the ledger whether it was paid misses an order that is submitted after the check.
+
+**Test.** It was an expected failure before the fix. It now covers an order that is paid and one that expires.
+
+**What stays.** An order that 47ddc915 gave up, or whose end a recovery brought back from its note, has no block on record. If a reorg as deep as a lane waits reaches back to before that upgrade or loss, it is not listed. The runbook says to look those up.

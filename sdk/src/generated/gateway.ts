@@ -997,6 +997,8 @@ export interface operations {
             /** @description A header, and a row for each line. */
             200: {
                 headers: {
+                    /** @description What the lines lack, in words. Absent if they are whole. */
+                    "Trestle-Missing"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1040,6 +1042,8 @@ export interface operations {
             /** @description All lines. */
             200: {
                 headers: {
+                    /** @description What the lines lack, in words. Absent if they are whole. */
+                    "Trestle-Missing"?: string;
                     [name: string]: unknown;
                 };
                 content: {

@@ -78,7 +78,8 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 	}
 	for asOf := range stands {
 		blocks := [...]transfer.Block{asOf.Block(protocol.Ashgrove), asOf.Block(protocol.Brindle)}
-		if !branches.Reach(blocks) {
+		isPastFinal := blocks[0].Number > branches.Final[0].Number || blocks[1].Number > branches.Final[1].Number // A checkpoint would not vouch for it.
+		if !branches.Reach(blocks) || ends.AreGivenUp() && isPastFinal {
 			return errNewer
 		} else if stands[asOf], err = branches.Have(ctx, blocks); err != nil {
 			return err
@@ -86,6 +87,8 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 	}
 	if maps.DeleteFunc(ends.BySeq, func(_ int64, end payments.Progress) bool { return stands[end.AsOf] }); len(ends.BySeq) == 0 {
 		return nil
+	} else if ends.AreGivenUp() { // Whatever the ledger shows now, it may yet pay them.
+		return db.DoubtGivenUp(ctx, slices.Sorted(maps.Keys(ends.BySeq)))
 	}
 	batch, err := db.Batch(ctx, ends.Batch)
 	if err != nil {

@@ -80,7 +80,7 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable,
-		store.ErrUnknown: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
+		store.ErrUnknown: payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

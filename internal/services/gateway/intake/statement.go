@@ -15,6 +15,9 @@ import (
 // statementTimeout is under the server's limit on writing an answer.
 const statementTimeout = 50 * time.Second
 
+// missingHeader has each note of a statement's Missing, in the answer that has its lines.
+const missingHeader = "Trestle-Missing"
+
 var contentTypes = map[payments.Format]string{payments.CSV: "text/csv", payments.JSON: "application/json"}
 
 type periodInput struct {
@@ -35,14 +38,15 @@ func (s *Server) registerStatements(api huma.API) {
 	sums := operation(api, "getStatement", http.MethodGet, "/v1/statement", "A period's payments, gas and balances, summed")
 	handleWithin(s, api, sums, statementTimeout, inTurn(reads, s.statement), Read)
 
+	missing := map[string]*huma.Param{missingHeader: {Description: "What the lines lack, in words. Absent if they are whole.", Schema: httpapi.SchemaOf[string](api)}}
 	asCSV := operation(api, "exportStatementCSV", http.MethodGet, "/v1/statement/lines.csv", "The payments and transactions that a statement counts, as CSV")
-	asCSV.Responses["200"] = &huma.Response{Description: "A header, and a row for each line.", Content: map[string]*huma.MediaType{
+	asCSV.Responses["200"] = &huma.Response{Description: "A header, and a row for each line.", Headers: missing, Content: map[string]*huma.MediaType{
 		contentTypes[payments.CSV]: {Schema: httpapi.SchemaOf[string](api)},
 	}}
 	handleWithin(s, api, asCSV, statementTimeout, inTurn(reads, s.export(payments.CSV)), Read)
 
 	asJSON := operation(api, "exportStatementJSON", http.MethodGet, "/v1/statement/lines.json", "The payments and transactions that a statement counts")
-	asJSON.Responses["200"] = &huma.Response{Description: "All lines.", Content: httpapi.JSONOf[[]payments.Line](api)}
+	asJSON.Responses["200"] = &huma.Response{Description: "All lines.", Headers: missing, Content: httpapi.JSONOf[[]payments.Line](api)}
 	handleWithin(s, api, asJSON, statementTimeout, inTurn(reads, s.export(payments.JSON)), Read)
 }
 
@@ -60,7 +64,14 @@ func (s *Server) export(format payments.Format) func(context.Context, *periodInp
 		if err != nil {
 			return nil, err
 		}
-		write, err := s.Books.Export(ctx, period, format)
-		return httpapi.Download("statement."+string(format), contentTypes[format], s.Log, write), err
+		lines, err := s.Books.Export(ctx, period, format)
+		return func(reply huma.Context) {
+			name := "statement."
+			for _, note := range lines.Missing {
+				name = "statement-incomplete."
+				reply.AppendHeader(missingHeader, note)
+			}
+			httpapi.Download(name+string(format), contentTypes[format], s.Log, lines.Write)(reply)
+		}, err
 	}
 }

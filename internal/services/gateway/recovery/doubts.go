@@ -19,7 +19,7 @@ type Doubt struct {
 	payments.Payment
 	// Shown is its transfer as the ledgers have it now. The status is Sending if no block has it.
 	Shown payments.Progress
-	// MayRun means that a transaction which the gateway has signed can still make it.
+	// MayRun means that a transaction which the gateway has signed can still make it, or that it is an order which was given up and has not expired.
 	MayRun bool
 	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
 	Like   []client.Orphan
@@ -35,6 +35,8 @@ func (d *Doubt) Evidence() string {
 			text += " to " + d.Shown.Destination.Hash.Hex()
 		}
 		return text
+	} else if d.MayRun && d.Sponsored {
+		text += ", but it has not expired"
 	} else if d.MayRun {
 		text += ", but its batch may still run"
 	}
@@ -64,12 +66,21 @@ func Doubts(ctx context.Context, config Config, visit func(*Doubt) error) error 
 	})
 }
 
+var errRepairUnknown = errors.New("the nodes do not show whether a repair is due")
+
+// mayBeUnrepaired reports whether a repair that is still to come may let the payment stand.
+func (d *Doubt) mayBeUnrepaired() bool {
+	return errors.Is(d.Unread, client.ErrUnrepaired) || errors.Is(d.Unread, errRepairUnknown)
+}
+
 // evidence is what one ledger shows of all doubts.
 type evidence struct {
 	orphans store.PaidOrphans
 	unread  error
 	// undecided is the number of the first batch that the treasury's chain has not passed in a final block, or 0 if that is unknown.
 	undecided int64
+	// finalTime is that of the newest block that is final in any lane.
+	finalTime uint64
 }
 
 func (c Config) readEvidence(ctx context.Context, side protocol.Side) (e evidence, _ error) {
@@ -80,6 +91,8 @@ func (c Config) readEvidence(ctx context.Context, side protocol.Side) (e evidenc
 	orphans, unread := c.Client.OrphansSince(ctx, side, time.Time{})
 	if _, due := c.Client.Orphans(ctx, side, c.Key.Address(), ends.Last.Block); errors.Is(due, client.ErrUnrepaired) { // Nobody may have paused yet.
 		unread = due
+	} else if due != nil {
+		unread = fmt.Errorf("%w: %w", errRepairUnknown, due)
 	}
 	e.orphans, e.unread = store.PaidAmong(orphans), unread
 	e.undecided, err = c.Store.BatchAfter(ctx, side, ends.Final[protocol.Lanes-1].Hash)
@@ -99,6 +112,13 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 	}
 	if err := advance(); err != nil {
 		return err
+	}
+	branches, err := tracker.Branches(ctx)
+	if err != nil {
+		return err
+	}
+	for side := range of {
+		of[side].finalTime = branches.Final[side].Time
 	}
 	if err := dispatch.Recheck(ctx, tracker, c.Store); err != nil {
 		return fmt.Errorf("compare the payments' ends with the ledgers: %w", err)
@@ -130,6 +150,9 @@ func (e *evidence) about(one store.Doubted, shown []payments.Progress) []Doubt {
 	for i := range doubts {
 		d := &doubts[i]
 		d.Payment, d.Shown, d.MayRun = one.Payments[i], shown[i], mayRun && !one.Payments[i].Sponsored
+		if one.ValidBefore != nil {
+			d.MayRun = e.finalTime < one.ValidBefore[i]
+		}
 		if one.Route != store.Instant {
 			d.Like, d.Unread = e.orphans.Like(one.Route, &one.Members[i]), e.unread
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -105,6 +104,8 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 func (d *Doubt) decide(decision Decision) (next payments.Progress, _ error) {
 	next = d.Progress
 	switch status := payments.Status(decision); {
+	case store.IsGivenUp(d.Status):
+		return d.asGivenUp(decision)
 	case decision == Unpaid:
 		return d.asUnpaid()
 	case d.Status.Ended() && status != d.Status:
@@ -120,11 +121,24 @@ func (d *Doubt) decide(decision Decision) (next payments.Progress, _ error) {
 	return next, nil
 }
 
+// asGivenUp records what became of an order that has failed or been cancelled. It keeps that status.
+func (d *Doubt) asGivenUp(decision Decision) (next payments.Progress, _ error) {
+	next = payments.Progress{Status: d.Status, Reason: payments.Reason{Code: store.Settled}}
+	switch {
+	case !d.Shown.Status.Ended() && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
+		return next, fmt.Errorf("the ledgers may still change it, so try again later; it is %s", d.Evidence())
+	case decision == Unpaid && d.Shown.Status == payments.Succeeded:
+		return next, fmt.Errorf("it has been paid: it is %s", d.Evidence())
+	}
+	next.Reason.Message = fmt.Sprintf("After a deep reorg, an operator has settled it as %s. It is %s.", decision, d.Evidence())
+	return next, nil
+}
+
 // asUnpaid queues a payment again, unless it has ended.
 func (d *Doubt) asUnpaid() (next payments.Progress, _ error) {
 	isUndelivered := d.Shown.Status == payments.Refunded || d.Shown.Reason.Code == "void_refunded"
 	switch {
-	case !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || errors.Is(d.Unread, client.ErrUnrepaired)):
+	case !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
 		return next, fmt.Errorf("it could be paid twice, because it is %s", d.Evidence())
 	case !d.Status.Ended() && isUndelivered:
 		return next, errors.New("its transfer has come back, so settle it as refunded or voided, and pay under a new key")

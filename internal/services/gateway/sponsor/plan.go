@@ -118,7 +118,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		by, isSupplanted := supplanted[p.Seq]
 		if isSupplanted = isSupplanted && (!by.IsAnothers || !isOwn[n]); isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
 			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
-			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
+			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, AsOf: offers[n].Final})
 		} else if awaiting[p.Seq] && !owners[p.Seq] {
 			reason := forLostOrder
 			if store.IsWithheld(p.Deferral) {
@@ -157,7 +157,7 @@ func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers
 // verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time, or that has given way to later numbers,
 // keeps the reason for which it was not sent.
 func verdictOn(p *store.Payment, o *client.Offer) store.Verdict {
-	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o)}, o.Wait
+	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o), AsOf: o.Final}, o.Wait
 	if o.IsWithheld || (errors.Is(o.Err, client.ErrTimeUp) || o.IsBehindWindow()) && store.IsRefused(p.Deferral) {
 		v.Reason = p.Deferral
 	}

@@ -65,7 +65,7 @@ func BenchmarkAMillionPayments(b *testing.B) {
 	for _, format := range []payments.Format{payments.CSV, payments.JSON} {
 		b.Run(string(format), func(b *testing.B) {
 			for b.Loop() {
-				must.NoError(b, must.Get(books.Export(ctx, period, format))(ctx, io.Discard))
+				must.NoError(b, must.Get(books.Export(ctx, period, format)).Write(ctx, io.Discard))
 			}
 		})
 	}

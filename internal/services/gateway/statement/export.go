@@ -15,16 +15,26 @@ import (
 // cores, and some of the database's connections, to payments.
 var workers = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 6))
 
-// Export checks that all lines of a period are kept, and returns the function that writes them.
-func (b *Books) Export(ctx context.Context, period transfer.Period, format payments.Format) (func(context.Context, io.Writer) error, error) {
+// Lines are those of a statement, which have yet to be read.
+type Lines struct {
+	// Missing is the statement's.
+	Missing []string
+	Write   func(context.Context, io.Writer) error
+}
+
+// Export checks that all lines of a period are kept.
+func (b *Books) Export(ctx context.Context, period transfer.Period, format payments.Format) (lines Lines, _ error) {
 	s, err := b.open(ctx, period)
 	if err == nil {
 		err = checkKept(period, s.kept.PaymentsFrom, "payments", "retention")
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		lines.Missing, err = b.missing(ctx, &s)
 	}
-	return func(ctx context.Context, w io.Writer) error {
+	if err != nil {
+		return lines, err
+	}
+	lines.Write = func(ctx context.Context, w io.Writer) error {
 		out := newLineWriter(w, format)
 		if err := b.writePayments(ctx, &s, out); err != nil {
 			return err
@@ -38,7 +48,8 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 			return err
 		}
 		return out.finish()
-	}, nil
+	}
+	return lines, nil
 }
 
 // writePayments reads and encodes several batches at once, and writes them in order.

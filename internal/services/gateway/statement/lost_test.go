@@ -2,6 +2,7 @@ package statement_test
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,8 +42,13 @@ func TestAStatementSaysThatItIsIncompleteForAsLongAsALostPaymentCanMove(t *testi
 	inCompany(t, func(c *company) {
 		must.NoError(c.t, recovery.Run(c.t.Context(), recovery.Config{Client: c.Client, Key: gatewaytest.Treasury, Store: c.Store, Out: io.Discard}))
 		time.Sleep(10 * time.Second)
-		if made := c.awaitFinal(transfer.Period{From: now(), To: now().Add(time.Second)}); !strings.Contains(strings.Join(made.Missing, " "), "incomplete") {
+		period := transfer.Period{From: now(), To: now().Add(time.Second)}
+		made := c.awaitFinal(period)
+		if !strings.Contains(strings.Join(made.Missing, " "), "incomplete") {
 			c.t.Errorf("it lacks only %q", made.Missing)
+		}
+		if lines := must.Get(c.Books.Export(c.t.Context(), period, payments.CSV)); !slices.Equal(lines.Missing, made.Missing) {
+			c.t.Errorf("its lines lack %q", lines.Missing)
 		}
 	})
 }

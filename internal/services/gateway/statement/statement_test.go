@@ -85,7 +85,7 @@ func (c *company) awaitFinal(period transfer.Period) payments.Statement {
 
 func (c *company) export(period transfer.Period, format payments.Format) []byte {
 	var out bytes.Buffer
-	must.NoError(c.t, must.Get(c.Books.Export(c.t.Context(), period, format))(c.t.Context(), &out))
+	must.NoError(c.t, must.Get(c.Books.Export(c.t.Context(), period, format)).Write(c.t.Context(), &out))
 	return out.Bytes()
 }
 

@@ -69,7 +69,8 @@ func TestADeferredPaymentReturnsToItsPlace(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		f.deposits(1, 5)
 		held, short, now := payments.Reason{Code: "held", Message: "Held."}, payments.Reason{Code: "short"}, time.Now()
-		f.judge(Verdict{1, held, now}, Verdict{2, held, now.Add(time.Hour)}, Verdict{3, held, now}, Verdict{Seq: 4, Reason: held})
+		until := func(seq int64, due time.Time) Verdict { return Verdict{Seq: seq, Reason: held, Until: due} }
+		f.judge(until(1, now), until(2, now.Add(time.Hour)), until(3, now), Verdict{Seq: 4, Reason: held})
 		ok(f.Cancel(f.Context(), IDOf("3")))
 		f.is(f.term.SetWaiting(f.Context(), Deposits, short), nil)
 

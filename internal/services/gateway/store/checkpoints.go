@@ -106,6 +106,9 @@ type Ends struct {
 	BySeq        map[int64]payments.Progress
 }
 
+// AreGivenUp reports whether they are orders that failed or were cancelled. The AsOf of each is a block that was final then.
+func (e Ends) AreGivenUp() bool { return e.Batch == noBatch }
+
 // EndsAtOnce is the most commits that EndsAfter reads.
 const EndsAtOnce = 64
 
@@ -121,7 +124,9 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 			}
 			err := decode(changesFormat, body, &changes)
 			for i := range changes {
-				if c := &changes[i]; c.Status.Ended() && c.Source != (payments.Tx{}) && c.Reason.Code != InDoubt && c.Reason.Code != Settled {
+				c := &changes[i]
+				restsOnBlocks := c.Source != (payments.Tx{}) || IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0
+				if c.Status.Ended() && restsOnBlocks && c.Reason.Code != InDoubt && c.Reason.Code != Settled {
 					one.BySeq[c.seq] = c.Progress
 				}
 			}

@@ -39,6 +39,7 @@ const (
 	Stranded           Doubt = "A reorg that was deeper than a lane waits has dropped it, and its batch cannot run again."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
+	revived            Doubt = "A reorg that was deeper than a lane waits has dropped the blocks by which the gateway gave this order up, so whoever holds it may have had it paid."
 	voidedBeforeLoss   Doubt = "A repair has voided it, and the database has since lost data, which may have had an earlier end."
 )
 
@@ -132,6 +133,8 @@ type Doubted struct {
 	Batch
 	// Payments has each member as the API shows it.
 	Payments []payments.Payment
+	// ValidBefore has each member's, if they are orders that were given up.
+	ValidBefore []uint64
 }
 
 // Doubts returns the first payments after a Seq that are in doubt, by their batches, and the last of their Seqs.
@@ -146,7 +149,11 @@ func (s *Store) Doubts(ctx context.Context, after int64) (all []Doubted, last in
 		if err := t.loadSlots(seqs...); err != nil {
 			return err
 		}
-		for _, number := range slices.Compact(slices.Sorted(slices.Values(mapped(seqs, func(seq int64) int64 { return t.slot(seq).batch })))) {
+		if all, err = t.givenUpDoubts(slices.DeleteFunc(slices.Clone(seqs), func(seq int64) bool { return t.slot(seq).batch != noBatch })); err != nil {
+			return err
+		}
+		batched := slices.DeleteFunc(seqs, func(seq int64) bool { return t.slot(seq).batch == noBatch })
+		for _, number := range slices.Compact(slices.Sorted(slices.Values(mapped(batched, func(seq int64) int64 { return t.slot(seq).batch })))) {
 			b, err := t.batch(number)
 			if err != nil {
 				return err
@@ -171,6 +178,9 @@ func (s *Store) Doubts(ctx context.Context, after int64) (all []Doubted, last in
 // An order is then withheld, and any other payment is sent again.
 func (s *Store) Settle(ctx context.Context, number int64, decided map[int64]payments.Progress) error {
 	return s.write(ctx, func(t *session) error {
+		if number == noBatch {
+			return t.settleGivenUp(decided)
+		}
 		b, err := t.batch(number)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/transfer"
 )
 
 // announce makes an event of each change, at once or when it is witnessed.
@@ -56,6 +57,9 @@ func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) 
 		ref, isMember := refs[place{e.batch, e.seq}]
 		if !isMember || e.Status == payments.Queued {
 			ref = t.store.claimOf(stored[i]).ref
+		}
+		if IsGivenUp(e.Status) {
+			e.AsOf = transfer.AsOf{} // It names one ledger, for the check of ends.
 		}
 		shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: t.store.present(stored[i], ref, e.Progress)}
 	}

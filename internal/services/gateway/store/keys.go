@@ -21,14 +21,31 @@ func Spellings(key string) [2]string {
 	return [...]string{key, strconv.Quote(key)}
 }
 
-// GetByKey is Get for an idempotency key.
-func (s *Store) GetByKey(ctx context.Context, key string) (found payments.Payment, err error) {
-	for _, spelling := range Spellings(key) {
-		if found, err = s.Get(ctx, IDOf(spelling)); !errors.Is(err, ErrNotFound) {
-			break
+// GetByKey is Get for an idempotency key. It returns ErrLost for a key that a recovery has read from a ledger, until its request is repeated.
+func (s *Store) GetByKey(ctx context.Context, key string) (payments.Payment, error) {
+	return reading(ctx, s, func(t *session) (found payments.Payment, err error) {
+		for _, spelling := range Spellings(key) {
+			if found, err = t.show(IDOf(spelling)); !errors.Is(err, ErrNotFound) {
+				return found, err
+			}
+		}
+		return found, cmp.Or(t.checkNotLost(Payment{Key: key, ID: IDOf(key)}), ErrNotFound)
+	})
+}
+
+func (t *session) checkNotLost(p Payment) error {
+	made, err := lookalikes(t, p)
+	if err != nil {
+		return err
+	}
+	notes, err := notesOf(t, p)
+	for _, spelled := range [...]Payment{p, p.respelled()} {
+		_, isMade := made.find(spelled.likeness())
+		if _, isNoted := notes.of(spelled); isMade || isNoted {
+			return ErrLost
 		}
 	}
-	return found, err
+	return err
 }
 
 // half is the second half of an ID.

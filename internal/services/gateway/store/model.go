@@ -9,6 +9,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Route is a way to pay. Each has its own queue, and a batch has payments of one.
@@ -90,4 +91,6 @@ type Verdict struct {
 	Reason payments.Reason
 	// Until is when the payment is due to be judged again. If it is zero, no ledger will ever pay it.
 	Until time.Time
+	// AsOf has the final block by which an order ends, for its ledger alone.
+	AsOf transfer.AsOf
 }

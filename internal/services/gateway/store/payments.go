@@ -17,14 +17,16 @@ import (
 
 // Get returns a payment as it is now, or ErrNotFound.
 func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
-	return reading(ctx, s, func(t *session) (payments.Payment, error) {
-		p, described, err := t.get(id)
-		shown := []payments.Payment{described}
-		if err == nil {
-			err = t.maskEnds([]Payment{p}, shown)
-		}
-		return shown[0], err
-	})
+	return reading(ctx, s, func(t *session) (payments.Payment, error) { return t.show(id) })
+}
+
+func (t *session) show(id ID) (payments.Payment, error) {
+	p, described, err := t.get(id)
+	shown := []payments.Payment{described}
+	if err == nil {
+		err = t.maskEnds([]Payment{p}, shown)
+	}
+	return shown[0], err
 }
 
 const notSent = "The gateway will not send the order. Anyone who has it still can, until its valid_before or until its sender cancels its reference."
@@ -128,7 +130,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	var batched []place
 	for _, p := range stored {
 		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isProvisional()
-		if at := t.slot(p.Seq); at.stage == deferred || at.stage == failed {
+		if at := t.slot(p.Seq); at.stage == deferred || at.stage.isUnpaid() {
 			judged = append(judged, p.Seq)
 		} else {
 			batched = append(batched, place{at.batch, p.Seq})
@@ -153,6 +155,8 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
 		if at == queued {
 			progress.Reason = t.state.Routes[p.Route].Waiting
+		} else if code := progress.Reason.Code; at == cancelled && code != InDoubt && code != Settled {
+			progress.Reason = payments.Reason{}
 		}
 		return t.store.present(p, t.store.claimOf(p).ref, progress)
 	}), nil

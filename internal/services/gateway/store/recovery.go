@@ -103,6 +103,7 @@ func (s *Store) Reopen(ctx context.Context, id ID) error {
 		if err == nil && t.slot(p.Seq).stage.isUnpaid() {
 			t.move(p.Seq, queued, 0)
 			t.exec("DELETE FROM gateway_verdicts WHERE seq = $1", p.Seq)
+			t.exec("DELETE FROM gateway_doubts WHERE seq = $1", p.Seq)
 		}
 		return err
 	})

@@ -23,6 +23,7 @@ var (
 	ErrStale          = errors.New("the database has lost data; run `trestle gateway recover`")
 	ErrNotFound       = errors.New("the gateway has no such payment")
 	ErrUnknown        = errors.New("the gateway has no record of this ID, and cannot tell whether it lost the payment in a restore or never issued the ID; if you were given the ID, repeat the request with its idempotency key, which pays at most once")
+	ErrLost           = errors.New("the database has lost a payment with this key, which a ledger shows and which may have been made; repeat its request with the same key, which pays at most once")
 	ErrForgotten      = errors.New("the payment ended longer ago than the gateway's retention")
 	ErrConflict       = errors.New("the idempotency key was used for a different request")
 	ErrReferenceInUse = errors.New("another payment has this order or ledger reference")

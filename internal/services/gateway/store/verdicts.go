@@ -90,7 +90,7 @@ func (t *session) judge(verdicts []Verdict) error {
 	var ends []change
 	for _, v := range verdicts {
 		var due int64
-		was := deferrals[v.Seq]
+		was, asOf := deferrals[v.Seq], v.AsOf
 		isCancelled := v.Reason.Code == Cancelling || was.Code == Cancelling && v.Reason.Code != string(client.ReferenceUsed) // It may have been cancelled after it was judged.
 		if end, isNoted := noted[v.Seq]; isNoted && isCancelled != (end == wasCancelled) {
 			v, isCancelled = end.verdict(v.Seq, time.Time{}), end == wasCancelled
@@ -107,17 +107,21 @@ func (t *session) judge(verdicts []Verdict) error {
 			}
 		case isCancelled:
 			t.move(v.Seq, cancelled, 0)
-			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled}})
+			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled, AsOf: asOf}})
 		default:
 			t.move(v.Seq, failed, 0)
-			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason}})
+			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason, AsOf: asOf}})
 		}
 		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
 	}
-	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
+	t.saveVerdicts(rows)
 	t.askForNotes(denied)
 	t.announce(0, ends)
 	return nil
+}
+
+func (t *session) saveVerdicts(rows []row) {
+	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
 }
 
 // undefer is for the members of some batches that are about to be sealed, and whose slots are loaded.

@@ -14,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -267,30 +266,141 @@ func TestADeliveredOrderDoesNotFailBecauseItsReferenceIsUsedAfterTheReorg(t *tes
 }
 
 func TestAFailedOrderThatADeepReorgLetsBePaidIsListed(t *testing.T) {
+	for name, isPaid := range map[string]bool{"and is paid": true, "and expires": false} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				nodes, _ := l.Connect()
+				defer nodes.Close()
+				folder := t.TempDir()
+				order := queueOrder(t, l, nodes, folder)
+				var block uint64
+				l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
+				must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Burn(suspect, dollar, "rent")))
+				l.Halt(protocol.Ashgrove, true)
+				p := l.StartSponsor(t, folder, nil)
+				failed := p.Await(payments.Failed, "reference_used", order)
+				if time.Sleep(3 * time.Second); len(p.Doubts()) > 0 {
+					t.Fatal("it is in doubt without a reorg")
+				}
+				p.Kill()
+				dropFrom(l, protocol.Brindle, block)
+				l.Halt(protocol.Ashgrove, false)
+				p = l.StartSponsor(t, folder, nil)
+				time.Sleep(30 * time.Second)
+				p.Await(payments.Failed, store.InDoubt, order)
+				if err := p.Settle(failed.ID, recovery.Unpaid); err == nil || !strings.Contains(err.Error(), "has not expired") {
+					t.Errorf("while it can be paid, unpaid gets %v", err)
+				}
+				decision := recovery.Unpaid
+				if isPaid {
+					stranger, _ := l.Connect()
+					defer stranger.Close()
+					must.Get(stranger.Submit(t.Context(), gatewaytest.Treasury, *order.Request.Order))
+					p.AwaitDoubt(payments.Failed, order.Key)
+					if decision = "succeeded"; p.Settle(failed.ID, recovery.Unpaid) == nil {
+						t.Error("it is settled as unpaid")
+					}
+				} else {
+					p.Kill()
+					l.Sleep(2 * time.Hour)
+					p = l.StartSponsor(t, folder, nil)
+					time.Sleep(time.Minute)
+					must.NoError(t, p.Store.Prune(t.Context(), time.Minute))
+					p.AwaitDoubt(payments.Failed, order.Key)
+				}
+				must.NoError(t, p.Settle(failed.ID, decision))
+				if p.Await(payments.Failed, store.Settled, order); len(p.Doubts()) > 0 {
+					t.Error("it is still listed")
+				}
+			})
+		})
+	}
+}
+
+// The database is lost again after the payment has been made good, and every request and every decision is repeated.
+func TestAPaymentIsMadeGoodOnceWhicheverCopyOfTheDatabaseComesBack(t *testing.T) {
+	for _, copied := range []string{"empty", "before it", "queued", "in doubt"} {
+		t.Run(copied, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				live, backup, request := t.TempDir(), t.TempDir(), some("dropped", 1, store.Instant, shop, dollar)
+				p := l.StartPayer(t, live, 10*dollar)
+				restart := func(at string) {
+					if p.Kill(); at == "queued" {
+						db := l.OpenStore(t, live)
+						must.Get(db.Accept(t.Context(), request))
+						db.Close()
+					}
+					if at == copied {
+						must.NoError(t, os.CopyFS(backup, os.DirFS(live)))
+					}
+					p = l.StartPayer(t, live, 10*dollar)
+				}
+				payOne(p, "first", store.Instant)
+				restart("before it")
+				restart("queued")
+				dropped := p.Await(payments.Succeeded, "", request...)
+				p.Kill()
+				dropFrom(l, protocol.Brindle, dropped.Source.Block)
+				must.NoError(t, recoverWith(t, l, live, recovery.Config{PayQueued: true}))
+				p = l.StartPayer(t, live, 10*dollar)
+				p.AwaitDoubt(payments.Succeeded, request[0].Key)
+				restart("in doubt")
+				makeGood(t, p, dropped, 2*dollar)
+				for _, folder := range []string{backup, t.TempDir()} {
+					time.Sleep(10 * time.Second)
+					p.Kill()
+					must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+					p = l.StartPayer(t, folder, 10*dollar)
+					if _, err := p.Store.GetByKey(t.Context(), "again-"+dropped.ID); !errors.Is(err, store.ErrLost) {
+						t.Errorf("a search for a key that has paid gets %v", err)
+					}
+					p.Accept(request...)
+					makeGood(t, p, dropped, 2*dollar)
+				}
+			})
+		})
+	}
+}
+
+// The mint is final, and a reorg of Brindle alone then drops it. The coordinators deliver it again.
+func TestADepositWhoseMintIsDroppedIsNotMadeGood(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		nodes, _ := l.Connect()
-		defer nodes.Close()
-		folder := t.TempDir()
-		order := queueOrder(t, l, nodes, folder)
-		var block uint64
-		l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
-		must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Burn(suspect, dollar, "rent")))
-		l.Halt(protocol.Ashgrove, true)
-		p := l.StartSponsor(t, folder, nil)
-		p.Await(payments.Failed, "reference_used", order)
-		time.Sleep(3 * time.Second)
-		p.Kill()
-		dropFrom(l, protocol.Brindle, block)
-		l.Halt(protocol.Ashgrove, false)
-		stranger, _ := l.Connect()
-		defer stranger.Close()
-		must.Get(stranger.Submit(t.Context(), gatewaytest.Treasury, *order.Request.Order))
-		p = l.StartSponsor(t, folder, nil)
-		time.Sleep(time.Minute)
-		var found error
-		if len(p.Doubts()) == 0 {
-			found = errors.New("it is paid, failed and not listed")
+		p := l.StartPayer(t, t.TempDir(), 0)
+		minted := payOne(p, "minted", store.Deposits)
+		time.Sleep(10 * time.Second)
+		dropFrom(l, protocol.Brindle, minted.Destination.Block)
+		for range 60 {
+			if time.Sleep(time.Second); p.Settle(minted.ID, recovery.Unpaid) == nil {
+				t.Fatal("it is made good")
+			}
 		}
-		knownbug.Expect(t, "doubt-4", "not listed", found)
+		listed := p.AwaitDoubt(payments.Succeeded, minted.IdempotencyKey)
+		must.NoError(t, p.Settle(minted.ID, "succeeded"))
+		if now := payOne(p, "minted", store.Deposits); now.Destination == minted.Destination || now.Destination != listed.Shown.Destination {
+			t.Errorf("it names %+v, and the ledger has %+v", now.Destination, listed.Shown.Destination)
+		}
+		p.ExpectHolds(shop, 0, dollar)
+	})
+}
+
+func TestNothingIsPaidAgainWhileTheNodesCannotShowWhetherARepairIsDue(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, link := l.Connect()
+		defer nodes.Close()
+		folder, id := t.TempDir(), store.IDOf("doubted")
+		p := l.StartPayer(t, folder, 0)
+		payOne(p, "first", store.Deposits)
+		p.Kill()
+		db := l.OpenStore(t, folder)
+		answers := must.Get(db.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: "doubted", Request: payments.Request{Recipient: shop, Amount: dollar}}}}))
+		must.NoError(t, db.DoubtQueued(t.Context(), id, store.Stranded))
+		time.Sleep(time.Minute)
+		must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Deposit(suspect, dollar, "on its way")))
+		link.PruneLogs()
+		config := recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, Out: t.Output()}
+		err := recovery.Settle(t.Context(), config, map[string]recovery.Decision{answers[0].Payment.ID: recovery.Unpaid})
+		if err == nil || !strings.Contains(err.Error(), "whether a repair is due") {
+			t.Errorf("paying it again gets %v", err)
+		}
 	})
 }
