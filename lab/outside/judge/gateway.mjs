@@ -16,7 +16,7 @@ function dueEnds(h, order) {
   const { ledger, form, fate, recipient } = order
   const refusals = h.isRefused(order) ? ['failed recipient_refused', ...(order.cancelling ? ['cancelled'] : [])] : []
   // An outage can keep a cancellation back until the order has expired. The gateway then refuses it.
-  const isTooLate = order.cancelling && !order.isCancelled && order.validBefore
+  const isTooLate = !order.isCancelled && order.keptSince >= 1000 * order.validBefore
   if (fate === 'withdrawn') return [isTooLate ? 'failed order_expired' : 'cancelled', ...refusals]
   if (fate === 'denied') return ['failed screening_denied', ...refusals]
   if (fate === 'unfunded') return ['failed insufficient_funds', 'failed order_expired', ...refusals]

@@ -78,6 +78,7 @@ export class Gateway {
     order.cancelling ??= Date.now()
     const reply = this.#note(order, await this.insist('cancel', `payments/${this.ids.get(order.amount)}/cancel`, { body: '', amount: order.amount }))
     if (reply.status === 200) order.isCancelled = true
+    if (reply.code === 'not_cancellable') order.keptSince ??= Date.now()
     // Only a database that has lost the payment does not know it.
     if (reply.code === 'payment_unknown' && this.record.losses.length) await this.create(order).then(() => this.cancel(order))
   }
