@@ -65,6 +65,9 @@ It is an entry that names a block's number, and every block with that number car
 
 There are no onward transfers yet, so the attacker makes one by hand: it burns to itself, and deposits half of what arrives on the next route.
 
+At first it waited to see its balance, so its burns came a block after the counterfeit. In `broken-routes` the monitor paused Dunlin within that block, and the attacker burned nothing: the run tested the pause, and not the money.
+It now sends its first burns for the counterfeit's own block, as one who controls the ledger would.
+
 ## Patroni
 
 **Cutting a machine off.** Every other process is given its own link to each peer. Patroni and etcd publish one address for all callers, so that cannot work. An exchange listens there, finds the calling
@@ -77,3 +80,15 @@ and was promoted again. Seven acknowledged payments were in no block, and the ga
 Version 2 has always compared, so the lab uses that. The same file then passed: a cut of the primary, a wiped standby and a killed primary, over two routes, with 2,206 payments and a longest wait of 33 s.
 
 A gateway holds up to 20 connections, and six of them ran a new primary out of its 100. The lab now sets `max_connections` by the number of gateways.
+
+## The runs
+
+All ran on 8 cores that were shared with other work, once each, so the times are rough. None has a run without faults beside it.
+
+| Run | What it showed | Verdict |
+| --- | --- | --- |
+| `broken-routes` without `onward`, before the attacker's change | Brindle's worst minutes: mints 11.7 s, releases 24.2 s. Dunlin's Vault was paused 10.2 s after its counterfeit, and Cedar's 14.6 s after its reorg. The checker counted 16,935,636 as paid out without backing on Cedar | passed |
+| `lost-primary` without `accounts` | 503,784 payments. The longest wait for acceptance was 30.4 s. Worst minutes: mints 11.1 s, releases 13.0 s | passed |
+| A counterfeit of 3,000,000, with the monitor killed | The attacker emptied Cedar's Escrow of about 1,000,000, and sent 499,782 on to Brindle. Brindle's backing stayed whole | passed |
+| Two routes on the full network, with liars, a thief, kills, wipes, cuts, reorgs and a flood | No finding on either route | passed |
+| Two routes under Patroni, with a freeze, a rewind and a slow machine | The longest wait for acceptance was 32 s | passed |

@@ -22,8 +22,8 @@ import (
 
 // counterfeitState is one destination's attacker, who gets the tokens of every counterfeit there.
 type counterfeitState struct {
-	begun    sync.Once
-	attacker *counterfeiter.Counterfeiter
+	made, begun sync.Once
+	attacker    *counterfeiter.Counterfeiter
 }
 
 func counterfeit(ctx context.Context, a *act) (effect, error) {
@@ -42,7 +42,9 @@ func counterfeit(ctx context.Context, a *act) (effect, error) {
 	}
 	a.evidence["block"], a.evidence["holder"] = block, order.Holder
 	state := &a.ledgerState().counterfeits
-	state.begun.Do(func() { state.attacker = a.startCounterfeiter(ctx, key) })
+	state.made.Do(func() { state.attacker = a.newCounterfeiter() })
+	state.attacker.Give(order.Amount)
+	state.begun.Do(func() { a.startCounterfeiter(ctx, state.attacker, key) })
 	return effect{witness: func() error {
 		burned, sentOnward := state.attacker.Tally()
 		a.evidence["burned"], a.evidence["sent_onward"] = burned/scenario.Unit, sentOnward/scenario.Unit
@@ -53,11 +55,15 @@ func counterfeit(ctx context.Context, a *act) (effect, error) {
 	}}, nil
 }
 
-func (a *act) startCounterfeiter(ctx context.Context, key keys.Key) *counterfeiter.Counterfeiter {
+func (a *act) newCounterfeiter() *counterfeiter.Counterfeiter {
 	attacker := &counterfeiter.Counterfeiter{Route: a.plan.Deployment(), Caps: genesis.Caps(a.plan.Scenario, protocol.Ashgrove)}
 	if others := slices.Delete(a.plan.Routes(), a.plan.Scenario.Route(), a.plan.Scenario.Route()+1); len(others) > 0 {
 		attacker.Onward = others[0].Deployment().Ashgrove.Bridge
 	}
+	return attacker
+}
+
+func (a *act) startCounterfeiter(ctx context.Context, attacker *counterfeiter.Counterfeiter, key keys.Key) {
 	for side, work := range [2]func(context.Context){protocol.Ashgrove: attacker.SendOnward, protocol.Brindle: attacker.Burn} {
 		account := counterfeiter.Dial(key, attacker.Route.End(protocol.Side(side)).ChainID, network.URLs(a.plan.Validators(protocol.Side(side))))
 		attacker.Accounts[side] = account
@@ -66,5 +72,4 @@ func (a *act) startCounterfeiter(ctx context.Context, key keys.Key) *counterfeit
 			work(ctx)
 		})
 	}
-	return attacker
 }

@@ -26,11 +26,12 @@ var tip, feeCap = big.NewInt(2 * params.GWei), big.NewInt(100_000 * params.GWei)
 
 // Account is a key on one ledger, which nothing else uses.
 type Account struct {
-	key     keys.Key
-	address common.Address
-	chainID uint64
-	nodes   *ethrpc.Quorum
-	nonce   uint64
+	key       keys.Key
+	address   common.Address
+	chainID   uint64
+	nodes     *ethrpc.Quorum
+	nonce     uint64
+	hasFailed bool // its last transaction
 }
 
 // Dial connects an account that has sent nothing yet to a ledger's nodes.
@@ -54,14 +55,16 @@ func (a *Account) view(ctx context.Context, to common.Address, input []byte) ([]
 	return a.nodes.Call(ctx, ethereum.CallMsg{From: a.address, To: &to, Data: input}, head.Hash)
 }
 
-// call sends a transaction for each input, waits for them all, and tells which succeeded. It sends none if the first
-// would revert, as it does while the bridge is paused.
+// call sends a transaction for each input, waits for them all, and tells which succeeded. After a failure it sends none if the
+// first would revert, as it does while the bridge is paused.
 func (a *Account) call(ctx context.Context, to common.Address, inputs ...[]byte) (succeeded []bool) {
 	if len(inputs) == 0 {
 		return nil
 	}
-	if _, err := a.view(ctx, to, inputs[0]); err != nil {
-		return nil
+	if a.hasFailed {
+		if _, err := a.view(ctx, to, inputs[0]); err != nil {
+			return nil
+		}
 	}
 	var txs []*types.Transaction
 	for _, input := range inputs {
@@ -77,6 +80,7 @@ func (a *Account) call(ctx context.Context, to common.Address, inputs ...[]byte)
 	for _, tx := range txs {
 		succeeded = append(succeeded, a.await(ctx, tx))
 	}
+	a.hasFailed = !succeeded[len(succeeded)-1]
 	return succeeded
 }
 

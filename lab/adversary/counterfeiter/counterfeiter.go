@@ -40,8 +40,12 @@ type Counterfeiter struct {
 	// Caps are those of the route's Vault.
 	Caps protocol.CapLimits
 
-	burned, sentOnward atomic.Uint64
+	given, burned, sentOnward atomic.Uint64
 }
+
+// Give says that the destination's next block makes it an amount of tokens. It burns the first of them in that very block,
+// as one who controls the ledger would.
+func (c *Counterfeiter) Give(amount uint64) { c.given.Add(amount) }
 
 // Tally returns what it has had burned and deposited, in base units. What it got is for the checker to say.
 func (c *Counterfeiter) Tally() (burned, sentOnward uint64) {
@@ -52,13 +56,9 @@ func (c *Counterfeiter) Tally() (burned, sentOnward uint64) {
 func (c *Counterfeiter) Burn(ctx context.Context) {
 	account, began := c.Accounts[protocol.Brindle], time.Now()
 	ashgroveID := new(big.Int).SetUint64(c.Route.Ashgrove.ChainID)
-	for service.Sleep(ctx, lookEvery) {
+	for ok := true; ok; ok = service.Sleep(ctx, lookEvery) {
 		allowed := min(uint64(c.Caps.Daily), uint64(float64(c.Caps.Burst)*(1+time.Since(began).Seconds()/c.Caps.Refill.Seconds())))
-		balance, err := account.balance(ctx, c.Route.Brindle.Token)
-		if err != nil {
-			continue
-		}
-		c.burned.Add(account.spend(ctx, min(balance, allowed-min(allowed, c.burned.Load())), c.Route.Brindle.Bridge, func(batch bindings.Batch) []byte {
+		c.burned.Add(account.spend(ctx, min(allowed, c.given.Load())-c.burned.Load(), c.Route.Brindle.Bridge, func(batch bindings.Batch) []byte {
 			return minter.PackBurnMany(ashgroveID, batch)
 		}))
 	}
