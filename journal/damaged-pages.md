@@ -36,6 +36,8 @@ The plan was to require `data_checksums`. Two things spoke against relying on th
 
 `trestle init gateway` turns `data_checksums` on for all the rest, and the doctor asks for them.
 
+SQLite got the second record [later](bugs/warder-5.md), against a disk that drops a write.
+
 ## Cost
 
 `BenchmarkLoad` at 3,000 payments a second for 8 s, before and after schema 13, in three alternating runs on a machine that was busy. The receipts and the clock's changes are in it too, and were not timed apart.

@@ -12,4 +12,4 @@ Test: go test ./internal/services/gateway/store ./internal/plumbing/database -co
 **Test.** They flip bits in indexes and put zeros in pages, on both databases and in a file that 47ddc915 wrote, and fail without the fix. The original case now gets 503 and pays 300.
 
 **Limits.** On PostgreSQL without `data_checksums`, damage that repeats no key can go unnoticed, and the doctor says so. Keys that 47ddc915 stored there have their second record only once the copy in the background has reached them,
-and those that are known only by the 32-bit tags of 530cbd75 get none. A backup by `sqlite3` has no checksums; one by `trestle gateway backup` does. No checksum shows a disk that returns an older version of a page.
+and those that are known only by the 32-bit tags of 530cbd75 get none. A backup by `sqlite3` has no checksums; one by `trestle gateway backup` does. No checksum shows a disk that returns an older version of a page, but [the second record](warder-5.md) does for a key.

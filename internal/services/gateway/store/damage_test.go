@@ -155,3 +155,22 @@ func TestADamagedLogOfACrashedGatewayLosesNothingUnnoticed(t *testing.T) {
 	f.is(errOf(Inspect(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
 	f.is(errOf(Open(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
 }
+
+// A disk drops a write, so a page of the keys' index is an older one with a right checksum.
+func TestAnOlderPageOfAFileRepeatsNoPayment(t *testing.T) {
+	t.Parallel()
+	const size = 4096
+	f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db"))
+	f.deposits(1, 1)
+	var page int
+	f.is(f.db.Reader.QueryRow("SELECT rootpage - 1 FROM sqlite_schema WHERE name = 'gateway_payments_by_id'").Scan(&page), nil)
+	f.Close()
+	older := ok(os.ReadFile(f.location))
+	f = replicaOf(t, f.location)
+	f.deposits(2, 2)
+	f.Close()
+	file := ok(os.ReadFile(f.location))
+	copy(file[page*size:][:size], older[page*size:])
+	f.is(os.WriteFile(f.location, file, 0o600), nil)
+	replicaOf(t, f.location).expectStop(deposit("2"))
+}

@@ -7,15 +7,15 @@ import (
 	"slices"
 )
 
-// spareMigration adds, on PostgreSQL, a second record of each key that must not count as new, in pages of its own. A row has the
+// spareMigration adds a second record of each key that must not count as new, in pages of its own. A row has the
 // second half of the ID of a payment's key, or nothing for a key that is in one of the otherKeys.
 //
 // SECURITY: a damaged page can hide a row without an error, and its key would then pay again. A server may have no data_checksums,
-// and those let a page of zeros pass for an empty one. SQLite's pages have checksums of our own, which do not.
+// and those let a page of zeros pass for an empty one. No checksum shows an older version of a page, which a disk that drops a write returns.
 var spareMigration = migration{
-	postgresOnly: "CREATE TABLE gateway_spare_keys (id BIGINT PRIMARY KEY, body BYTEA NOT NULL)",
+	statements: "CREATE TABLE gateway_spare_keys (id BIGINT PRIMARY KEY, body BYTEA NOT NULL)",
 	fill: func(t *session) error {
-		if t.store.db.IsPostgres && t.version > 0 {
+		if t.version > 0 {
 			t.state.Unspared = unspared{Steps: 2 + len(otherKeys), Next: math.MaxInt64}
 		}
 		return nil
@@ -45,24 +45,20 @@ func (t *session) keepSpares(stored []Payment) {
 func spareRow(id int64, second ...byte) row { return row{[]int64{id}, append([]byte{}, second...)} }
 
 func (t *session) insertSpares(rows []row) {
-	if t.store.db.IsPostgres {
-		t.insert("gateway_spare_keys", rows, "ON CONFLICT DO NOTHING")
-	}
+	t.insert("gateway_spare_keys", rows, "ON CONFLICT DO NOTHING")
 }
 
 // spares are by the indexed part of their IDs.
 type spares map[int64][]byte
 
 func (t *session) queueSpares(found spares, ids []int64) {
-	if t.store.db.IsPostgres {
-		t.queue(func(rows scanner) error {
-			var id int64
-			var body []byte
-			err := rows.Scan(&id, &body)
-			found[id] = body
-			return err
-		}, "SELECT id, body FROM gateway_spare_keys WHERE id = ANY($1)", ids)
-	}
+	t.queue(func(rows scanner) error {
+		var id int64
+		var body []byte
+		err := rows.Scan(&id, &body)
+		found[id] = body
+		return err
+	}, "SELECT id, body FROM gateway_spare_keys WHERE id = ANY($1)", ids)
 }
 
 var errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missing", errCorrupt)

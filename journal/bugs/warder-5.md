@@ -1,0 +1,20 @@
+Status: fixed
+Test: go test ./internal/services/gateway/store -run TestAnOlderPageOfAFileRepeatsNoPayment
+
+# On SQLite, one write that the disk dropped let a key pay twice
+
+**Found by** an independent reading of [run-9b](run-9b.md), which listed it as a limit. One page of the keys' index was put back to its previous version. Its checksum was right, so a repeat was stored as a new payment.
+
+**Fix.** SQLite keeps the second record of each key too, which only PostgreSQL had. The repeat now stops the gateway. That also removes three special cases.
+
+**Test.** It fails without the fix.
+
+**Cost.** `BenchmarkLoad/sqlite-3000`, in three alternating runs on a busy machine:
+
+| For each payment | Before | After |
+| --- | --- | --- |
+| CPU, µs | 184, 199, 196 | 217, 214, 215 |
+| p99, ms | 20.0, 20.9, 20.4 | 21.8, 21.7, 21.8 |
+| Bytes | 304 | 331 |
+
+**What stays.** A disk that drops the writes of both records and keeps later ones is still not noticed, nor is an older version of every other kind of page. Only a tree of hashes over the whole file could show those, and none was built.
