@@ -151,6 +151,7 @@ Both reviews began once the features were written, and each found a way to take 
 | A stranger could expire a busy sender's orders, by submitting every 64th first | An order can name its `submitter` |
 | A filled deposit that was refunded looked like one that was never paid | `NotRepaid` |
 | A contract's default refund address may be nobody's on Ashgrove | A contract must name one |
+| A wallet showed a deposit's route only as a contract's address | `DepositOrder` has the chain ID |
 | A bug in the Forwarder could never have been mended | A move may replace it |
 | One command of the guardian's is to pause every route, and it could not pause | It can. A rogue guardian can therefore stop the bridge until it is replaced, where before it could only block changes |
 

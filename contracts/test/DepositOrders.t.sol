@@ -93,10 +93,12 @@ contract DepositOrdersTest is Orders, Fast {
 
     function testTheVaultsOwnMoneyPaysForNoOrder() public {
         govern(vault, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1)));
-        vm.deal(address(vault), 1 ether);
         bytes memory packed = packedDeposit(order, signed(), "");
-        vm.expectRevert(err(IOutbox.WrongFee.selector, 0, 1 gwei));
-        vault.depositPacked(collector, GAS, packed, unlinked);
+        for (uint256 held; held < 2; held++) {
+            vm.deal(address(vault), held * 1 ether);
+            vm.expectRevert(err(IOutbox.WrongFee.selector, 0, 1 gwei));
+            vault.depositPacked(collector, GAS, packed, unlinked);
+        }
 
         fund(address(vault), HELD);
         packed = packedDeposit(order, Authorization(address(vault), FOREVER, 0, ""), "");

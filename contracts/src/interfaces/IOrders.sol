@@ -55,8 +55,9 @@ interface IDepositOrders is IOrderFees, IOffers {
         payable
         returns (uint256 made);
 
-    /// @notice The EIP-712 digest of `DepositOrder(address owner,address recipient,uint256 amount,uint32 lifetime,
+    /// @notice The EIP-712 digest of `DepositOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint32 lifetime,
     /// bytes32 ref,uint256 fee,address feeRecipient,uint16 fillFeeBps,uint40 fillBy,uint256 validBefore,bytes32 batches)`.
+    /// Its `chainId` is that of the ledger on which the recipient is paid.
     function depositOrderDigest(DepositOrder calldata order, Authorization calldata authorization)
         external
         view

@@ -26,7 +26,7 @@ contract DepositOrders is IDepositOrders, Offering, Module {
     using Words for bytes;
 
     bytes32 private constant DEPOSIT_ORDER_TYPE = keccak256(
-        "DepositOrder(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 fee,address feeRecipient,uint16 fillFeeBps,uint40 fillBy,uint256 validBefore,bytes32 batches)"
+        "DepositOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 fee,address feeRecipient,uint16 fillFeeBps,uint40 fillBy,uint256 validBefore,bytes32 batches)"
     );
     /// @dev The bytes of a packed order before its signatures.
     uint256 private constant HEAD_SIZE = 102;
@@ -72,7 +72,7 @@ contract DepositOrders is IDepositOrders, Offering, Module {
         (bytes32 repairMark, uint256 fees) = (_repairMark(), 0);
         for (uint256 i; orders.length != 0; i++) {
             uint256 fee = _fee(_laneOf(orders.word(0).amount()));
-            // SECURITY: the end also holds fees that were paid earlier, and could send those to itself.
+            // Otherwise the order would fail without a reason, and be passed over.
             if (fees + fee > msg.value) revert IOutbox.WrongFee(msg.value, fees + fee);
             bytes memory call;
             (call, orders) = _unpack(feeRecipient, repairMark, orders);
@@ -87,7 +87,12 @@ contract DepositOrders is IDepositOrders, Offering, Module {
         returns (bytes32)
     {
         bytes memory fields = abi.encode(
-            DEPOSIT_ORDER_TYPE, authorization.owner, order, authorization.validBefore, authorization.batches
+            DEPOSIT_ORDER_TYPE,
+            authorization.owner,
+            REMOTE_CHAIN_ID,
+            order,
+            authorization.validBefore,
+            authorization.batches
         );
         return TypedData.digest(address(this), fields);
     }

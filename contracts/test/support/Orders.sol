@@ -21,9 +21,9 @@ abstract contract Orders is Fixture {
 
     function hashOf(IDepositOrders.DepositOrder memory order, Authorization memory a) internal view returns (bytes32) {
         bytes32 typeHash = keccak256(
-            "DepositOrder(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 fee,address feeRecipient,uint16 fillFeeBps,uint40 fillBy,uint256 validBefore,bytes32 batches)"
+            "DepositOrder(address owner,uint256 chainId,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 fee,address feeRecipient,uint16 fillFeeBps,uint40 fillBy,uint256 validBefore,bytes32 batches)"
         );
-        bytes32 message = keccak256(abi.encode(typeHash, a.owner, order, a.validBefore, a.batches));
+        bytes32 message = keccak256(abi.encode(typeHash, a.owner, BRINDLE, order, a.validBefore, a.batches));
         return Wire.digest("Trestle", ASHGROVE, address(vault), message);
     }
 
