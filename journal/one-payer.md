@@ -53,3 +53,4 @@ The flag `--earlier-payer` has since become a column, in the tests and the story
 
 On the real programs, a takeover that 47ddc915 had begun with `--earlier-payer-stopped` was refused until the file named both accounts and the first had cancelled. Each row was then paid once, and a copy on a third machine paid nothing.
 Three files were saved in 184 ways, and no amount or recipient was misread.
+The outside story `payroll` kept 38 of 39 checks, with all of those on payrolls. One `trestle status` took 4.0 s against a limit of 3 s, while 7.9 of 8 shared cores were busy. That was not traced, and the story was not run again.

@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	refused = common.HexToAddress("0x000000000000000000000000000000000000dEaD")
+	refused = common.HexToAddress("0x00000000000000000000000000000000b10c4ed0")
 	bob     = common.HexToAddress("0x0000000000000000000000000000000000000B0b")
 	robber  = common.HexToAddress("0x0000000000000000000000000000000000000Bad")
 )
