@@ -23,9 +23,7 @@ var serial = []edit{
 	{"runtime/runtime2.go", "\twaitReasonSyncCondWait:          true,", "waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 }
 
-const contextFile = "../context/context.go"
-
-// repeatable takes the machine's randomness and its clock out of maps, selects, timers, mutexes, contexts and the scheduler.
+// repeatable takes the machine's randomness and its clock out of maps, selects, timers, mutexes and the scheduler.
 var repeatable = []edit{
 	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { b.draws += 0x9e3779b97f4a7c15; x := (b.draws ^ b.draws>>30) * 0xbf58476d1ce4e5b9; x = (x ^ x>>27) * 0x94d049bb133111eb; return x ^ x>>31 }"},
 	{"runtime/synctest.go", "type synctestBubble struct {", "type synctestBubble struct { draws uint64"},
@@ -34,16 +32,6 @@ var repeatable = []edit{
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
 	{"runtime/proc.go", "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if false {"},
-	// A map of over eight pointers is in the order of their addresses' hashes, so a context cancels its children by age instead.
-	{contextFile, "children map[canceler]struct{}", "born int; children map[canceler]int"},
-	{contextFile, "p.children = make(map[canceler]struct{})", "p.children = make(map[canceler]int)"},
-	{contextFile, "p.children[child] = struct{}{}", "p.born++; p.children[child] = p.born"},
-	{contextFile, "for child := range c.children {", `var byAge []canceler
-		for child := range c.children {
-			byAge = append(byAge, child)
-			for i := len(byAge) - 1; i > 0 && c.children[byAge[i-1]] > c.children[child]; i-- { byAge[i-1], byAge[i] = child, byAge[i-1] }
-		}
-		for _, child := range byAge {`},
 }
 
 // ordered cancels a context's children in the order of their making. Their map goes by their addresses, which vary with the threads that Go has started.
