@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim/gatewaysim -run TestASeedReplaysExactly
+Test: go test -C lab ./sim/gatewaysim -run TestASeedReplaysExactly -replays 100
 
 # A seed of the gateway's simulation did not always replay
 

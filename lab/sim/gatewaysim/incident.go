@@ -23,7 +23,7 @@ func (w *world) reorgTooDeeply() {
 	for blocks := l.canonical(); int64(blocks[len(blocks)-depth-1].Time) > max(since.Unix(), w.start.Unix()); {
 		depth++
 	}
-	w.isUndermined, w.haveSignersStopped = true, true
+	w.isUndermined, w.underminedAt, w.haveSignersStopped = true, time.Now(), true
 	w.reached("too deep a reorg of " + l.Title())
 	l.reorg(depth, pick(w, 0, 0.5, 1, 1))
 	go w.attendDoubts()
@@ -66,10 +66,18 @@ func (w *world) decide(payment payments.Payment) string {
 	return string(payments.Succeeded)
 }
 
-// mayBeRevived reports that too deep a reorg may have erased the blocks by which a payment ended unpaid: those of its refund, or of
-// the deadline or the reference of an order, which anyone may then submit. See journal/bugs/doubt-4.md.
+// mayBeRevived reports that too deep a reorg may have erased the blocks by which a payment ended unpaid: those of its refund, of an order's
+// deadline or reference, or of a batch that ran without it.
 func (w *world) mayBeRevived(k *key) bool {
-	return w.isUndermined && (k.request.Order != nil || k.end == payments.Refunded)
+	return w.isUndermined && (k.request.Order != nil || k.offeredAt.Before(w.underminedAt))
+}
+
+// isUnlisted reports that an order has been paid although it had ended unpaid, and that the gateway has not said so. It does not yet say so
+// of the treasury's payments: see journal/bugs/gatewaysim-6.md.
+func (w *world) isUnlisted(k *key) bool {
+	p := k.purpose
+	return w.story.losses == 0 && k.request.Order != nil && k.isEndedUnpaid() &&
+		p.timesPaid(w.ledgers[p.side].head()) > p.count(func(k *key) bool { return !k.isEndedUnpaid() || k.wasListed })
 }
 
 func (k *key) isInDoubt() bool { return k.last.Reason.Code == "in_doubt" }

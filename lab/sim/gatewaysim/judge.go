@@ -90,10 +90,10 @@ type told struct {
 	id        string
 	last      payments.Progress
 	// known is the number of losses before the last request that got a definite answer, and acknowledged the same for the last that showed the payment.
-	known, acknowledged int
-	acknowledgedAt      time.Time
-	refused             *payments.Error
-	mustRepeat          bool
+	known, acknowledged   int
+	acknowledgedAt        time.Time
+	refused               *payments.Error
+	mustRepeat, wasListed bool
 
 	end payments.Status
 	// endedIn is the number of losses before the last request that showed its end, and endedAt when the first of those was answered.
@@ -190,7 +190,7 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 	if k.end, k.last = payment.Status, payment.Progress; asked.losses > k.endedIn {
 		k.endedIn, k.endedAt = asked.losses, time.Now()
 	}
-	if !isFirst {
+	if k.wasListed = k.wasListed || k.isInDoubt() || payment.Reason.Code == "settled"; !isFirst {
 		return
 	}
 	w.logf("%s has ended as %s %s", k.name, k.end, payment.Reason.Code)
@@ -228,7 +228,7 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 func (w *world) settle() {
 	isOpen := func(k *key) bool {
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
-		return k.known != w.losses || k.mustRepeat || !isRefused && (k.endedIn != w.losses || k.isInDoubt() || w.isErased(k))
+		return k.known != w.losses || k.mustRepeat || !isRefused && (k.endedIn != w.losses || k.isInDoubt() || w.isErased(k) || w.isUnlisted(k))
 	}
 	if await(patience, func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
 		return

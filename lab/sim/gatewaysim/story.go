@@ -92,7 +92,7 @@ func (w *world) play() {
 	w.makeTraffic()
 
 	w.lateStarts = 0
-	if !await(patience, func() bool { return w.troubles == 0 }) {
+	if !await(patience, func() bool { return w.troubles+w.plots == 0 }) {
 		w.fail(stalled, "the recovery has not finished")
 	}
 	w.logf("the faults have ended")
@@ -126,4 +126,7 @@ func (w *world) plot(part func()) {
 	}()
 }
 
-func (w *world) isStormy() bool { return w.plots > 0 || time.Now().Before(w.until) }
+// isStormy is false after four minutes even if the plot goes on, since faults that never end can keep a recovery from finishing.
+func (w *world) isStormy() bool {
+	return (w.plots > 0 || time.Now().Before(w.until)) && time.Since(w.start) < 4*time.Minute
+}

@@ -35,7 +35,7 @@ func (w *world) makeTraffic() {
 	wishes = slices.DeleteFunc(wishes, func(func()) bool { return w.chance(0.3) })
 	wishes = append(wishes, w.wantPayment)
 	for pace := pick(w, 1.5, 3, 6); w.isStormy(); w.sleep(0, pace) {
-		if len(w.keys) < 150 && time.Since(w.start) < 4*time.Minute {
+		if len(w.keys) < 150 {
 			pick(w, wishes...)()
 		}
 	}

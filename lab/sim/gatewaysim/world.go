@@ -51,6 +51,7 @@ type world struct {
 	troubles int
 	// isUndermined means that a reorg has been deeper than the promises allow.
 	isUndermined, haveSignersStopped bool
+	underminedAt                     time.Time
 
 	result Result
 	digest hash.Hash

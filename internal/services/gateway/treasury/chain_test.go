@@ -1,19 +1,23 @@
 package treasury_test
 
 import (
+	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -178,6 +182,37 @@ func TestTheChainGoesOnAfterAReorgHasMovedABatchToBeforeItsPlan(t *testing.T) {
 		time.Sleep(time.Minute)
 		payOne(p, "later", store.Instant)
 		p.ExpectHolds(shop, 0, 3*dollar)
+	})
+}
+
+func TestAFailedPaymentThatADeepReorgPaysIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, revived := l.StartPayer(t, t.TempDir(), 10*dollar), some("revived", 1, store.Instant, suspect, dollar)
+		payOne(p, "first", store.Instant)
+		l.Halt(protocol.Brindle, true)
+		p.Accept(revived...)
+		p.Await(payments.Sending, "", revived...)
+		time.Sleep(time.Second)
+		var fork uint64
+		l.With(func(w *audittest.World) { fork = w.Brindle.Tip().Number })
+		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Custodian, Data: bridge.Mint.PackSetRefused(suspect, true)})
+		l.Halt(protocol.Brindle, false)
+		p.Await(payments.Failed, "recipient_refused", revived...)
+
+		l.With(func(w *audittest.World) { // The batch that had reverted now runs.
+			var contents [][]evmtest.Tx
+			for _, block := range w.Brindle.Blocks[fork+1:] {
+				contents = append(contents, slices.DeleteFunc(slices.Clone(block.Txs), func(tx evmtest.Tx) bool { return tx.From == audittest.Admin }))
+			}
+			w.Brindle.Rebuild(contents...)
+		})
+		time.Sleep(time.Minute)
+		p.ExpectHolds(suspect, 0, dollar)
+		var found error
+		if len(p.Doubts()) == 0 {
+			found = errors.New("it is paid, failed and not listed")
+		}
+		knownbug.Expect(t, "gatewaysim-6", "not listed", found)
 	})
 }
 
