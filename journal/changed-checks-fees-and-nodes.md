@@ -36,3 +36,8 @@ The judges were read, and no story was played again.
 | `judge/node-rate.mjs` | Looser for a wiped replica: it counts a search for each statement, though the replica keeps the blocks that it has found. It is an upper bound, like the other costs. No failed record shows that it was needed |
 | `index/backdated_test.go` | It forbids figures where the old one required guesses. It had no history with a gap, and so missed [untimed](bugs/untimed.md), which has a test now |
 | `recovery/witness_test.go` | Yes. It only waits before it begins, and its assertion is the same |
+
+Two more runs on the real programs found nothing:
+
+- A gateway took 320 payments, and was killed four times. Its webhook's receiver skipped IDs that it had handled, refused 98 of 307 requests, and dropped some replies. Every payment's events came in order and to the end, and no ID had two bodies.
+- Two of a coordinator's three nodes went down, and the third suggested 400 gwei. It tipped at most 31.25, and 0.001 again once the others were back.
