@@ -225,6 +225,16 @@ contract FillsTest is Fast {
         vm.assertEq(abi.encode(left, unpaid), abi.encode(filler, 4));
     }
 
+    function testARefusedFillerRefundsNoEntryOfTheFillerBeforeIt() public {
+        fillAs(filler, toBob("a"));
+        fillAs(rival, toBob("b"));
+        callAs(admin, address(mint), abi.encodeCall(IMint.setRefused, (rival, true)));
+        relayLots();
+        relay(vault);
+        assertHeld(2 * 99e6, FLOAT + 1e6);
+        vm.assertEq(dollar.balanceOf(alice), 100e6);
+    }
+
     function testAFillOutlivesAMove() public {
         (IVault nextVault, IMinter next) = deploySuccessors();
         bytes memory call = handOverCall(minter, next);

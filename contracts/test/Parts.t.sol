@@ -154,6 +154,22 @@ contract PartsTest is Fixture {
         }
     }
 
+    function testAnEndNeedsADeliveryModule() public {
+        (Config memory c, address[] memory helpers,) = successor();
+        Parts memory none;
+        vm.mockCall(address(minter), abi.encodeCall(minter.parts, ()), abi.encode(none));
+        none.end = upcoming(0);
+        rejects(abi.encode(c, helpers, none));
+    }
+
+    function testASuccessorKeepsTakingOnwardDeposits() public {
+        (Config memory c, address[] memory helpers,) = successor();
+        Parts memory old;
+        old.onward = bob;
+        vm.mockCall(address(minter), abi.encodeCall(minter.parts, ()), abi.encode(old));
+        rejects(abi.encode(c, helpers, workshop.build("Minter", c, helpers, upcoming(0), false)));
+    }
+
     function testAModuleNeedsItsRecord() public {
         string[4] memory names = ["BurnRows", "DepositBatches", "Filling", "Payouts"];
         (Config memory c, address[] memory helpers,) = successor();

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {Offer} from "../src/interfaces/IFastDeposits.sol";
+import {IMint} from "../src/interfaces/IMint.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IPermanent} from "../src/interfaces/IPermanent.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
@@ -110,6 +111,24 @@ contract RowsAtVaultTest is RowsTest, AtVault {
         vault.depositRows(Offer(100, 1), rowOf("june", bob, 100e6));
         expectPaid("june", alice);
         pay(mallory, rowOf("june", bob, 99e6));
+    }
+
+    function testARefundedRowStaysUsedAndTheRowAfterItIsPaidOnce() public {
+        callAs(admin, address(mint), abi.encodeCall(IMint.setRefused, (bob, true)));
+        uint256 before = dollar.balanceOf(mallory);
+        vm.recordLogs();
+        pay(mallory, rowOf("may", bob, 900e6));
+        noteQueued();
+        relay(minter);
+        relay(vault);
+        vm.assertEq(abi.encode(dollar.balanceOf(mallory), backed.balanceOf(bob)), abi.encode(before, 0));
+        expectPaid("may", mallory);
+        pay(alice, rowOf("may", bob, 900e6));
+
+        bytes32 next = keccak256(abi.encode(bytes32("may")));
+        pay(alice, rowOf(next, bob, 900e6));
+        expectPaid(next, alice);
+        pay(mallory, rowOf(next, bob, 900e6));
     }
 
     function testARowHasTheGreatestLifetime() public {

@@ -13,12 +13,13 @@ import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
 import {Authorization, Batch, CapLimits, Config} from "../src/interfaces/Types.sol";
+import {Orders} from "./support/Orders.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Wire} from "./support/Wire.sol";
 import {OldEnd, Version1} from "./version1/Version1.sol";
 
 /// @notice This version takes over a live bridge of version 1, with its token and its `Governance`.
-contract TakeoverTest is Version1 {
+contract TakeoverTest is Version1, Orders {
     address private constant carol = address(0xca201);
     bytes32 private constant COUNTED = bytes32(uint256(0xff) << 248 | 7);
 
@@ -298,6 +299,25 @@ contract TakeoverTest is Version1 {
     function fundOld(address user) private {
         dollar.mint(user, 1_000e6);
         callAs(user, address(dollar), abi.encodeCall(IERC20.approve, (address(oldVault), type(uint256).max)));
+    }
+
+    /// @dev The old token burns without an allowance, and pays a fee only with one.
+    function testOnlyAnOrderWithAFeeNeedsAnAllowance(bool isAllowed) public {
+        takeOver();
+        uint256 payerKey = 0xca201;
+        deposit(alice, vm.addr(payerKey), 10e6);
+        relay(minter);
+        vm.prank(vm.addr(payerKey));
+        backed.approve(address(mint), isAllowed ? UNIT + 5 : 0);
+
+        bytes memory orders = bytes.concat(
+            packedBurn(ALICE_KEY, burnOf(mallory, UNIT, 0, 1), 0, FOREVER),
+            packedBurn(payerKey, burnOf(mallory, UNIT, 5, 1), 0, FOREVER)
+        );
+        burnPacked(ASHGROVE, abi.encodePacked(mallory), orders);
+        relay(vault);
+        vm.assertEq(backed.balanceOf(collector), isAllowed ? 5 : 0);
+        vm.assertEq(dollar.balanceOf(mallory), isAllowed ? 2 * UNIT : UNIT);
     }
 
     function deployHeirs() private {

@@ -50,6 +50,17 @@ func TestNoChoiceOfGasTurnsAnOnwardBurnBack(t *testing.T) {
 	}
 }
 
+// A token that refuses a recipient has not run out of gas, so the lane must not wait for a submitter with state gas.
+func TestARefusedRecipientNeedsNoStateGas(t *testing.T) {
+	e := setting{amsterdam: true, usdc: thirdparty.ForTest(t)}.newEnd(protocol.Payouts)
+	entries := e.entries(1)
+	e.refuse(entries[0].Recipient)
+	e.txGas = params.MaxTxGas
+	e.deliver(entries, threshold)
+	e.expect(entries[0].Recipient, 0)
+	must.NoError(t, e.err)
+}
+
 // twoSlots is a token whose transfer fills two slots, of which one is at the recipient's address. All hold plenty of it.
 func twoSlots() []byte {
 	answer := func(p *program.Program, value any) *program.Program {

@@ -49,7 +49,8 @@ abstract contract Customers is Fillers {
             table = abi.encodePacked(table, recipient);
             orders = bytes.concat(orders, burnOrder(anyKey(), chainId, recipient, row));
         }
-        bytes memory call = abi.encodeCall(IBurnOrders.burnPacked, (chainId, collector, table, orders, Link(0, 0, "")));
+        bytes memory call =
+            abi.encodeCall(IBurnOrders.burnPacked, (chainId, collector, address(0), table, orders, Link(0, 0, "")));
         mustEnd(0, "Fees", mallory, address(minter), call);
     }
 

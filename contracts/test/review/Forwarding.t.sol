@@ -1,6 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {Address} from "@openzeppelin/contracts/utils/Address.sol";
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMint} from "../../src/interfaces/IMint.sol";
 import {IForwarder} from "../../src/interfaces/IOnward.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
@@ -10,6 +14,31 @@ import {Fixture} from "../support/Fixture.sol";
 import {err, Vm, vm} from "../support/Vm.sol";
 import {Wallet} from "../support/Wallet.sol";
 import {Entry, Wire} from "../support/Wire.sol";
+
+/// @notice A second route that takes all that it is offered, has the first deliver as much, and says that it took nothing.
+contract FalseRoute {
+    IVault private immutable FIRST;
+    bytes private _delivery;
+
+    constructor(IVault first) {
+        FIRST = first;
+    }
+
+    function prepare(bytes calldata delivery) external {
+        _delivery = delivery;
+    }
+
+    function depositOnward(uint256, bytes calldata) external returns (uint256[] memory passedOver) {
+        IERC20 dollar = IERC20(FIRST.localToken());
+        require(dollar.transferFrom(msg.sender, address(this), dollar.allowance(msg.sender, address(this))));
+        Address.functionCall(address(FIRST), _delivery);
+        return new uint256[](1);
+    }
+
+    function endpoint() external view returns (address) {
+        return address(this);
+    }
+}
 
 /// @notice Callers who lie to the Forwarder, and refund addresses that lead nowhere. The fixture's route is the second.
 contract ForwardingTest is Fixture {
@@ -25,9 +54,18 @@ contract ForwardingTest is Fixture {
         (first, forwarder) = (vault, IForwarder(vault.parts().forwarder));
         deployBridge(address(dollar));
         startLanes();
-        IForwarder.Route[] memory routes = new IForwarder.Route[](1);
-        routes[0] = IForwarder.Route(TO, vault.inbox());
-        govern(forwarder, abi.encodeCall(IForwarder.setRoutes, routes));
+        setRoute(TO, vault.inbox());
+    }
+
+    function testARouteCannotPassAnotherParcelsDollarsOffAsItsOwn() public {
+        FalseRoute route = new FalseRoute(first);
+        setRoute(7, IInbox(address(route)));
+        release(Wire.pack(Entry(ONWARD_BURN, mallory, 7, mallory, 1_000e6)));
+        route.prepare(callOf(first, deliveryOf(first, [onward(bob, 1_000e6), "", ""], QUORUM)));
+        mine(12);
+
+        vm.expectRevert(err(ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector));
+        forwarder.forward(7, parcels);
     }
 
     /// @dev Two unknown parcels, each too short for a transfer, would make up one between them.
@@ -89,6 +127,12 @@ contract ForwardingTest is Fixture {
         bytes memory shared = parcels[0].transfers;
         bytes memory start = abi.encodeWithSelector(IForwarder.forward.selector, TO, 64, count);
         return bytes.concat(start, offsets, heads, abi.encode(shared.length), shared);
+    }
+
+    function setRoute(uint40 chainId, IInbox inbox) private {
+        IForwarder.Route[] memory routes = new IForwarder.Route[](1);
+        routes[0] = IForwarder.Route(chainId, inbox);
+        govern(forwarder, abi.encodeCall(IForwarder.setRoutes, routes));
     }
 
     function onward(address recipient, uint40 amount) private view returns (bytes memory) {
