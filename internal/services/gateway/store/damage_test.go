@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -173,4 +175,35 @@ func TestAnOlderPageOfAFileRepeatsNoPayment(t *testing.T) {
 	copy(file[page*size:][:size], older[page*size:])
 	f.is(os.WriteFile(f.location, file, 0o600), nil)
 	replicaOf(t, f.location).expectStop(deposit("2"))
+}
+
+func TestAHiddenStatusStopsTheGateway(t *testing.T) {
+	get := func(f *fixture) error { return errOf(f.Get(f.Context(), IDOf("1"))) }
+	for _, c := range []struct {
+		table string
+		read  func(*fixture) error
+	}{
+		{"gateway_pages", get}, {"gateway_progress", get}, {"gateway_batches", get},
+		{"gateway_pages", func(f *fixture) error { return errOf(f.term.Queued(f.Context(), Deposits, 2)) }},
+	} {
+		f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+		f.deposits(1, 2)
+		f.seal(Deposits, 1)
+		ok(f.db.Writer.Exec("DELETE FROM " + c.table))
+		f.is(c.read(f), errCorrupt)
+		f.is(f.tryAccept("new"), ErrStale)
+	}
+}
+
+func TestAHiddenEventIsMissed(t *testing.T) {
+	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	for n := 1; n <= 2; n++ {
+		f.pay(n, n)
+	}
+	ok(f.db.Writer.Exec("DELETE FROM gateway_events WHERE last = (SELECT min(last) FROM gateway_events)"))
+	var found error
+	if _, err := replicaOf(t, f.location).Events(t.Context(), 0, 10); err == nil {
+		found = errors.New("the events pass for whole")
+	}
+	knownbug.Expect(t, "warder-7", "pass for whole", found)
 }

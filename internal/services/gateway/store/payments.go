@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ func (t *session) show(id ID) (payments.Payment, error) {
 	}
 	return shown[0], err
 }
+
+// errRowMissing is for a row that another one names. PostgreSQL takes a page of zeros for an empty one, even with data_checksums.
+var errRowMissing = fmt.Errorf("%w: a payment's status is missing", errCorrupt)
 
 const notSent = "The gateway will not send the order. Anyone who has it still can, until its valid_before or until its sender cancels its reference."
 
@@ -130,7 +134,9 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	var batched []place
 	for _, p := range stored {
 		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isProvisional()
-		if at := t.slot(p.Seq); at.stage == deferred || at.stage.isUnpaid() {
+		if at := t.slot(p.Seq); at.stage == vacant {
+			return nil, errRowMissing
+		} else if at.stage == deferred || at.stage.isUnpaid() {
 			judged = append(judged, p.Seq)
 		} else {
 			batched = append(batched, place{at.batch, p.Seq})
@@ -141,7 +147,9 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		return nil, err
 	}
 	members := map[int64]Member{}
-	if err := t.eachMember(batched, func(at place, m *Member) { members[at.seq] = *m }); err != nil {
+	if err := t.eachMember(batched, func(at place, m *Member) { members[at.seq] = *m }); errors.Is(err, ErrNoBatch) {
+		return nil, errRowMissing
+	} else if err != nil {
 		return nil, err
 	}
 	return mapped(stored, func(p Payment) payments.Payment {

@@ -104,9 +104,12 @@ func (term *Term) readQueue(ctx context.Context, route Route, read func(t *sessi
 
 // head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
 func (t *session) head(route Route, limit int, known []Payment) ([]Payment, error) {
-	seqs, err := t.queuedSeqs(route, 0, min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred)))
+	count := min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred))
+	seqs, err := t.queuedSeqs(route, 0, count)
 	if err != nil {
 		return nil, err
+	} else if len(seqs) < count {
+		return nil, errRowMissing
 	}
 	head, knownSeqs := make([]Payment, len(seqs)), seqsOf(known)
 	var missing []int
