@@ -58,7 +58,9 @@ func Watch(ctx context.Context, manifest network.Manifest) *Record {
 		}
 	}
 	for _, process := range manifest.Processes {
-		watching.Go(func() { r.watchProcess(ctx, process) })
+		if !strings.HasPrefix(process.Name, "gateway-db") { // PostgreSQL works in other processes than the one that is listed.
+			watching.Go(func() { r.watchProcess(ctx, process) })
+		}
 	}
 	watching.Wait()
 	return r
