@@ -38,6 +38,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [batches](batches.md) | In version 1, paying each recipient once a delivery was the largest step from 48,370,000 to 28,220,000 gas a block at peak. |
 | [contract-review](contract-review.md) | Version 1 accepted a threshold of two, and a reorg could pay a reference twice. Both were fixed, and the accepted risks are listed. |
 | [next-contracts-review](next-contracts-review.md) | Two reviews of the permanent contracts found no theft on a correctly wired bridge. Most findings were about wiring or a move. |
+| [new-ends](new-ends.md) | The ends run deliveries and each new feature in modules, and have over 4,000 bytes to spare. It has the designs and the gas of orders with fees, fills, rows and onward transfers. |
+| [new-ends-first-review](new-ends-first-review.md) | The first review found two ways to empty a Forwarder, and two by which a submitter's gas chose an outcome. All were fixed. |
 
 ## The coordinator
 
@@ -55,6 +57,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [filling-blocks](filling-blocks.md) | Smaller batches at the end of a block raise its releases to individuals from 3,768 to 4,264. |
 | [other-nodes](other-nodes.md) | After a refusal in unknown words, a sender halves its gas and does not raise its fee. |
 | [coordinator-review](coordinator-review.md) | Planning by cost had four faults. In one, recipients who emptied their accounts stopped all mints. |
+| [bids-in-blocks-with-room](bids-in-blocks-with-room.md) | While blocks have room, no sender tips over 16 times the going rate. Under a throttle, the top price fell from 354 to 0.029 gwei. |
 
 ## The monitor, the audit and repairs
 
@@ -105,6 +108,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [web-and-keys-review](web-and-keys-review.md) | Strangers could fill the queue of sponsored orders and read why it waited. A batch's page overstated what a wind-down paid. All were fixed. |
 | [clients-review](clients-review.md) | Eight faults were fixed. In one, a lone lying node could cause a second payment. |
 | [paying-a-file-review](paying-a-file-review.md) | A second reading of `trestle pay` found seven faults. Each machine now archives its runs, and a changed reference is refused. |
+| [one-payer](one-payer.md) | A payroll names its payer, and the searches for other payers are deleted. |
+| [any-bridge-as-recipient](any-bridge-as-recipient.md) | One simulated call recognizes any bridge's contracts among 256 recipients. |
 
 ## The API
 
@@ -141,6 +146,11 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [gateway-dispatch-review](gateway-dispatch-review.md) | Seven bugs were fixed, none of which moved money wrongly. A new leader reads a backlog of a million in at most 1.12 s. |
 | [gateway-store-review](gateway-store-review.md) | Eleven faults were fixed. In one, a payment was acknowledged before the standby database had it. |
 | [gateway-half-hour](gateway-half-hour.md) | At 1,200 + 1,200 a second, memory and disks levelled off, but mints missed their limit with a p99 of 32.8 s on a crowded machine. |
+| [one-ledger-per-text](one-ledger-per-text.md) | An instant payment has no text, so one ledger decides each. |
+| [final-refusals](final-refusals.md) | A refusal is final for its idempotency key, so no clock and no header decides it. |
+| [noticing-a-loss](noticing-a-loss.md) | Each replica checks that its last commit is still there. That replaces the guesses about timelines and standbys. |
+| [damaged-pages](damaged-pages.md) | SQLite's pages have checksums, and PostgreSQL has a second record of each key. |
+| [payments-in-doubt](payments-in-doubt.md) | After a too-deep reorg the gateway stops what is in doubt, and lists it for a person. |
 
 ## Speed and capacity
 
@@ -155,6 +165,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [separate-machines](separate-machines.md) | An early version lost nothing to power cuts on 12 machines 80 ms apart. It kept P5 at 1,500 each way, and missed it at 2,000. |
 | [step-costs](step-costs.md) | Lists the round trips, bytes and memory of each step, with their bounds. A signer makes no request before it signs a new head. |
 | [next-cliff](next-cliff.md) | A missing log could give a wrong answer, so `Delivered` now marks what it did not credit. Lists the costs that still grew. |
+| [where-the-time-goes](where-the-time-goes.md) | At five times peak the bridge's processes mostly wait. Mints take 10.1 s against a limit of 9, which the rule of one delivery a block sets. |
 
 ## The lab
 
@@ -171,6 +182,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [floods-and-providers](floods-and-providers.md) | A provider's limits are a path on the node's own port. A flood is mostly batches, since 200,000 single calls stalled the ledger. |
 | [checker](checker.md) | Each ledger is checked live, and both are replayed together at the end, at 422 bytes a transfer. |
 | [lab-on-permanent-contracts](lab-on-permanent-contracts.md) | Four attackers were changed so that the new contracts would not blunt them, and three checks became stricter. |
+| [lab-routes](lab-routes.md) | The lab runs and judges several routes, a fork under load, counterfeits and Patroni. |
 
 ## Tests and their results
 
@@ -210,3 +222,5 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [changed-checks-sdk](changed-checks-sdk.md) | Reading about 45 changed scenes found seven bugs, and six gaps in the outside check were closed. |
 | [changed-checks-since-530cbd75](changed-checks-since-530cbd75.md) | Lists the tests that the later fixes changed, with those that are too wide or have had no second reading. |
 | [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |
+| [changed-checks-fees-and-nodes](changed-checks-fees-and-nodes.md) | The checks that changed with the bounds on fees, `#one-node`, the monitor's default and a repair's fees, and a second reading. |
+| [checks-of-the-gateways-recovery](checks-of-the-gateways-recovery.md) | A second reading of the checks that changed with the gateway's recovery. |
