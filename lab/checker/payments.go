@@ -154,7 +154,7 @@ func (c *cashier) checkAcknowledged(f fate) {
 	case f.isRightlyFailed():
 		c.counts.Ended++
 		c.counts.Failed++
-	case f.payment == nil && (!c.mayWait || answers.Statement.IsSettled()):
+	case f.payment == nil && (answers.Statement.IsSettled() || !c.mayWait && c.brokenFrom.IsZero()): // A broken route is excused a loss, but not a wait.
 		c.fail(PaymentLost, f, "was acknowledged as %s, and is in no block (the gateway says %q, %q)",
 			answers.Payment, answers.Statement.Status, answers.Statement.Reason)
 	case !c.mayWait:

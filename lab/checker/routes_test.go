@@ -166,6 +166,32 @@ func TestABrokenRouteIsStillHeldToItsCaps(t *testing.T) {
 	w.expect([]Kind{CapExceeded}, nil)
 }
 
+func TestABrokenRouteThatMustDrainMayLeaveNoPaymentWaiting(t *testing.T) {
+	w := newTwoRoutes(t)
+	w.letBrindleBreak()
+	w.counterfeit(1)
+	w.ask(deposit, bob, 100)
+	w.expect(nil, nil)
+
+	w.scenario.Expect.Route["brindle"] = scenario.Expect{Drained: new(true)}
+	w.expect([]Kind{NotDrained}, nil)
+}
+
+func TestOnlyAnEscrowThatCannotPayMayOweAGoodRecipient(t *testing.T) {
+	for left, want := range map[int64][]Kind{100: {BrokenRule}, 99: nil} {
+		w := newTwoRoutes(t)
+		w.letBrindleBreak()
+		w.counterfeit(1)
+		burned := w.finalize(brindle, bob, 100).entry
+		w.mine(ashgrove, w.tx(func(d *draft) {
+			d.move(escrow, thief, (10_000_100-left)*unit)
+			d.park(burned)
+			d.consume(burned)
+		}))
+		w.expect(append(want, UnexplainedTokens), nil)
+	}
+}
+
 func TestOnlyATooDeepReorgOfItsDestinationBreaksARoute(t *testing.T) {
 	for source, want := range [2][]Kind{ashgrove: {Vanished, SupplyAboveBacking}, brindle: nil} {
 		w, chain := newTwoRoutes(t), []protocol.Side{ashgrove, brindle}[source]
