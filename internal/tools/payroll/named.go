@@ -3,6 +3,7 @@ package payroll
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,9 +20,12 @@ type payers struct {
 	Payer
 	// earlier are other accounts whose payments of the rows count, in either direction. They must have cancelled all other rows.
 	// The payer's own stands for its other direction.
-	earlier       []common.Address
-	earlierColumn int
+	earlier        []common.Address
+	earlierColumns []int
 }
+
+// SECURITY: a column that is passed over for its spelling, or for being the second, has its accounts' rows paid again.
+var nameOfEarlier = regexp.MustCompile(`(?i)^\s*earlier[\s_-]*payers?[\s\d_.-]*$`)
 
 // namedPayers reads the columns payer, direction and earlier_payer. One of the first two counts if any of its cells is an address or a direction, since a file may use the name for something else.
 func namedPayers(table *sheet.Table, lines []sheet.Row) (_ *payers, settings []setting) {
@@ -37,24 +41,35 @@ func namedPayers(table *sheet.Table, lines []sheet.Row) (_ *payers, settings []s
 	}
 	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
 	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), cmp.Or(protocol.Direction(find(directionColumn, isDirection)), protocol.Deposits)}
-	named := &payers{Payer: payer, earlierColumn: max(table.Optional("earlier_payer"), table.Optional("earlier payer"), table.Optional("earlier-payer"))}
+	named := &payers{Payer: payer}
+	for at, name := range table.Header.Cells {
+		if nameOfEarlier.MatchString(name) {
+			named.earlierColumns = append(named.earlierColumns, at)
+		}
+	}
 	isListed := map[common.Address]bool{{}: true}
 	for _, line := range lines {
-		if address, _ := named.earlierIn(line); !isListed[address] { // parseRow reports the error.
-			named.earlier, isListed[address] = append(named.earlier, address), true
+		addresses, _ := named.earlierIn(line) // parseRow reports the error.
+		for _, address := range addresses {
+			if !isListed[address] {
+				named.earlier, isListed[address] = append(named.earlier, address), true
+			}
 		}
 	}
 	return named, settings
 }
 
-// earlierIn returns the zero address for an empty cell.
-func (p *payers) earlierIn(line sheet.Row) (address common.Address, err error) {
-	if cell := strings.TrimSpace(line.Cell(p.earlierColumn)); cell != "" {
-		if address, err = protocol.ParseAddress(cell); err != nil {
-			return common.Address{}, fmt.Errorf("its earlier_payer: %w", err)
+func (p *payers) earlierIn(line sheet.Row) (addresses []common.Address, _ error) {
+	for _, at := range p.earlierColumns {
+		if cell := strings.TrimSpace(line.Cell(at)); cell != "" {
+			address, err := protocol.ParseAddress(cell)
+			if err != nil {
+				return nil, fmt.Errorf("its earlier_payer: %w", err)
+			}
+			addresses = append(addresses, address)
 		}
 	}
-	return address, nil
+	return addresses, nil
 }
 
 // setting is a cell that speaks for the whole file.

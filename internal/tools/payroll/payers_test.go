@@ -109,6 +109,15 @@ func TestAFileMayNameSeveralEarlierPayers(t *testing.T) {
 	expectRefusal(t, err, "row 2: its earlier_payer")
 }
 
+func TestEveryColumnOfEarlierPayersCounts(t *testing.T) {
+	for _, names := range []string{"earlier_payer,earlier_payer", "earlier_payers,Earlier Payer", "EarlierPayer,earlier-payer 2", "earlier_payer.1,earlier_payer"} {
+		rows := must.Get(load(t, names+","+header+"BEN,ANA,ANA,5,a\n"))
+		if got := fmt.Sprint(rows[0].named.earlier); got != expand("[BEN ANA]") {
+			t.Errorf("under %s it names %s", names, got)
+		}
+	}
+}
+
 func TestACopyWhosePayerWasChangedIsRefusedOnAMachineWithNoRecord(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
