@@ -10,7 +10,7 @@ It executed at once, without a warning, and a simulation of the dropped deposit 
 
 **Cause.** Only a sentence in the runbook kept the old fees from coming back.
 
-**Fix.** `terms` lowers no fee of an end that is paused or has ever been repaired, unless it is forced. The ends keep no old fees, but every way back to one has a fall in it.
+**Fix.** `terms` lowers no fee of an end that is paused or has ever been repaired, unless it is forced. The ends keep no old fees, but every way back to one has a fall in it. A fall before the pause is not guarded: see [old-terms-b](old-terms-b.md).
 The pause counts too, since the repair adds a gwei to whatever it finds. A command that was made for a multisig before the repair names an older history of its executor, and so cannot run.
 
 **Other options.** The repair could cancel every scheduled change of terms. That only delays the same mistake by a timelock.

@@ -11,3 +11,5 @@ A gateway's old `paid_elsewhere` stops such a run only until the retention has p
 **Attempt.** The part that needed no mistake in the file is closed: see [open-1c](open-1c.md). The same account's other direction is found by its references.
 The rest cannot be closed on today's ends. The copy is the same bytes as another company's own payroll with equal rows, the ends keep references by payer, and no node shows another's queue ([wallet-1b](wallet-1b.md)).
 Ends that record a row across all payers close it.
+
+**Second reading.** The test shows the bug. The attempt is an argument, and nothing was built. It is sound that no reader can close this. It does not show that 47ddc915's search, which caught a part, had to go: that part was given up for a simpler design. One more part could be closed, and is: [open-1d](open-1d.md).

@@ -10,3 +10,5 @@ That lasts for a block or two after the upgrade, or while Brindle is halted or t
 The other program could cancel the text on Brindle before each deposit. That is safe, but makes every deposit with a text wait for Brindle and use up the text for burns, for ever, to cover the moment of one upgrade. [open-20](open-20.md) came from the like.
 
 **Way out.** The changelog's step closes it: upgrade the gateway first, and let its instant payments leave `sending` before another program uses the treasury's key.
+
+**Second reading.** The test shows the bug. The attempt is on paper, and its reasons are sound: nothing recalls a signed batch, and a gateway that is not upgraded is beyond any change. The way out closes it.

@@ -23,3 +23,5 @@ Test: go test ./internal/tools/payroll -run TestNoCutAmountIsPaidShort
 The last closes this bug, but refuses over a third of those files, among them most that number their rows from 1. Ordinary files must be read, so it was not chosen. No file with cents in every amount, or with words for references and no hours, was refused by any rule.
 
 **Way out.** Write amounts with a point and cents, or save the file from a spreadsheet, which quotes them.
+
+**Second reading.** The test shows the bug. The attempt is real, and the reason is sound. A second run of the 224 files gave 21 and 80 again. The files are generated, so the share that real users would meet is unknown, and the 80 comes from a formula, not from a build.

@@ -10,3 +10,5 @@ Or the file has another name, and every reference is clearly new. A program that
 To refuse would have users pass `--new-payments` every month, which also turns off the checks that can tell.
 
 **Way out.** Never change a reference, and keep the results with the file.
+
+**Second reading.** The test shows the bug. The attempt is real, since it closed the part that the ledger can show, which held on the real programs. The reason for the rest is sound: no input tells the two files apart.

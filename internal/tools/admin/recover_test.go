@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -573,4 +574,26 @@ func TestFeesFallFreelyOnlyOutsideAnIncident(t *testing.T) {
 	}
 	w.OnBoth(endpoint.PackPause())
 	w.refuses(SetTerms(w.ends, Terms{FeesGwei: &[protocol.Lanes]uint64{1, 1, 1}}), "could pay again")
+}
+
+func TestACutJustBeforeThePauseLetsNoDroppedTransactionPayAgain(t *testing.T) {
+	t.Parallel()
+	w := newDeepWorld(t)
+	vault, source := w.ends[:1], w.Source(protocol.Deposits)
+	w.carryOut(theAdmin, SetTerms(vault, Terms{FeesGwei: &[protocol.Lanes]uint64{1, 1, 1}}))
+	cut := w.schedule(theAdmin, SetTerms(vault, Terms{FeesGwei: &[protocol.Lanes]uint64{}}))
+	w.Send(protocol.Deposits, remitter, relative, remittance)
+	dropped := source.Tip()
+	w.Relay()
+	source.Rewind(dropped.Number - 1)
+	w.Must(w.mine(theAdmin, cut...))
+	w.send(w.planRepair()...)
+	w.send(w.planResume()...)
+	var found error
+	if err := bridge.Explain(source.Mine(dropped.Txs[0])); err == nil {
+		found = errors.New("the dropped transaction has run again")
+	} else if !strings.Contains(err.Error(), "WrongFee") {
+		found = err
+	}
+	knownbug.Expect(t, "old-terms-b", "has run again", found)
 }
