@@ -44,6 +44,16 @@ contract DepositOrdersTest is Orders, Fast {
         vault.depositOrder(order, authorization, tokenSignature);
     }
 
+    function testAKeysSignatureWorksWithATokenThatHasOnlyTheStandardForm() public {
+        vm.mockCallRevert(
+            address(dollar),
+            abi.encodeWithSignature("receiveWithAuthorization(address,address,uint256,uint256,uint256,bytes32,bytes)"),
+            ""
+        );
+        vault.depositOrder(order, signed(), Wire.sign(ALICE_KEY, tokenDigest(signed())));
+        assertSpent(100e6, 5);
+    }
+
     function testAContractAccountSignsBoth() public {
         Authorization memory authorization = Authorization(address(new Wallet()), FOREVER, 0, "");
         callAs(alice, address(dollar), abi.encodeCall(dollar.transfer, (authorization.owner, 100e6 + 5)));

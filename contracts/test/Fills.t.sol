@@ -84,6 +84,16 @@ contract FillsTest is Fast {
         vm.assertEq(escrow.held(), claims());
     }
 
+    function testOneCallFillsSeveralLotsEvenWithoutAFee() public {
+        offer.feeBps = 0;
+        vm.assertEq(fillAs(filler, depositFast(alice, Wire.numbered(1, 0), offer, manyPayments(200, 0x20000))), 3);
+        relayLots();
+        for (uint160 i; i < 200; i++) {
+            vm.assertEq(backed.balanceOf(address(0x20000 + i)), (1 + i) * UNIT);
+        }
+        assertHeld(0, FLOAT);
+    }
+
     function testARenumberedAndRetimedDepositRepaysItsFiller() public {
         uint256 fork = vm.snapshotState();
         IFilling.Lot[] memory lots = toBob("a");
