@@ -3,7 +3,7 @@ Test: go test ./internal/services/gateway/store -run TestAnOrderThatIsJudgedAgai
 
 # After a recovery, an order that had failed was cancelled
 
-**Found by** [the gateway's simulation](../gateway-simulation.md), in 1 of about 1,700 runs with a loss. No money moved. The reverse could happen too.
+**Found by** [the gateway's simulation](../gateway-simulation.md), in one run of thousands. No money moved. The reverse could happen too.
 
 **Cause.** A recovery gives their noted ends only to queued payments. The backup had this order in a batch, so it went back to the queue later, and was judged afresh. By then the company had asked to cancel it.
 

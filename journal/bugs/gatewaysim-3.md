@@ -3,7 +3,7 @@ Test: go test ./client -run TestAnExpiredNumberIsFoundAgainAfterTooDeepAReorgHas
 
 # After too deep a reorg, a busy sender's paid orders stayed `sent` until the gateway was restarted
 
-**Found by** [the gateway's simulation](../gateway-simulation.md), in 1 of about 440 runs with such a reorg. The log said "the reference is paid: the node lacks the log" every few seconds.
+**Found by** [the gateway's simulation](../gateway-simulation.md), in one run of thousands. The log said "the reference is paid: the node lacks the log" every few seconds.
 
 **Cause.** The client remembered the final payments of numbers that had left their window, and how far it had searched for others, and never asked whether those blocks still stood.
 By reading, a search could therefore also skip the blocks into which a reorg had moved a payment, and call that number unpaid.

@@ -3,7 +3,7 @@ Test: go test ./internal/services/gateway/recovery -run TestAnEndThatWasNeverSho
 
 # After two losses, a payment that had failed was cancelled
 
-**Found by** [the gateway's simulation](../gateway-simulation.md), in 1 of about 2,500 runs with a loss. No money moved.
+**Found by** [the gateway's simulation](../gateway-simulation.md), in one run of thousands. No money moved.
 
 **Cause.** A backup had a cancellation that no ledger had logged, and that was therefore never shown. After a first loss the request was sent again, and failed. That backup was then restored.
 The recovery compared its failures and cancellations with the ledgers' payments, and not with their notes.

@@ -12,6 +12,9 @@ var plant = flag.Bool("plant", false, "build each planted bug, and search for it
 
 const gateway = "internal/services/gateway/"
 
+// noSecondRecord takes out a later guard, which would turn a forgotten key into a 503.
+var noSecondRecord = edit{gateway + "store/accept.go", "earlier.spares.checkNew(c, earlier.refusals, notes, made)", "error(nil)"}
+
 // bugs once paid twice, or paid what they had called unpaid. Each is named after its file in journal/bugs.
 var bugs = []struct {
 	name    string
@@ -21,11 +24,11 @@ var bugs = []struct {
 }{
 	{
 		"guard-1: pruning forgets the key", gatewaysim.Storm, "paid twice|end changed",
-		[]edit{{gateway + "store/accept.go", "case isKept:", "case isKept && false:"}},
+		[]edit{{gateway + "store/accept.go", "case isKept:", "case isKept && false:"}, noSecondRecord},
 	},
 	{
 		"world-4: a key in quotes is another key", gatewaysim.Storm, "paid twice|wrong answer",
-		[]edit{{gateway + "store/accept.go", "range [...]ID{c.ID, c.twin}", "range [...]ID{c.ID}"}},
+		[]edit{{gateway + "store/accept.go", "range [...]ID{c.ID, c.twin}", "range [...]ID{c.ID}"}, noSecondRecord},
 	},
 	{
 		"known-1: a recovery reads only part of the chain", gatewaysim.OneLoss, "paid twice|end changed",
@@ -57,11 +60,15 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			if edited(t, productRoot, bug.edits); !*plant {
 				return
 			}
-			played, isIt := 0, regexp.MustCompile("^("+bug.foundAs+") at ")
+			played, others, isIt := 0, 0, regexp.MustCompile("^("+bug.foundAs+") at ")
 			for result := range search(t.Context(), build(t, bug.edits...), bug.story+gatewaysim.Stories, seeds, gatewaysim.Stories) {
 				if played++; isIt.MatchString(result.Violation) {
 					t.Logf("after %d seeds, seed %d: %s", played, result.Seed, result.Violation)
 					return
+				} else if result.Violation != "" {
+					if others++; others == 10 {
+						t.Fatalf("it shows in other ways than %q, such as in seed %d: %s", bug.foundAs, result.Seed, result.Violation)
+					}
 				}
 			}
 			t.Fatalf("%d seeds did not find it as %q", seeds, bug.foundAs)
