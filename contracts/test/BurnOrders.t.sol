@@ -47,6 +47,13 @@ contract BurnOrdersTest is Orders, Circle {
         assertSpent(3e6, 12);
     }
 
+    function testALaneWithoutOrdersLogsNothing() public {
+        bytes memory order = toBob(MAX_AMOUNT, 0, 1);
+        vm.recordLogs();
+        minter.burnPacked(ASHGROVE, collector, address(0), table, order, Link(0, 0, ""));
+        vm.assertEq(vm.getRecordedLogs().length, 2, "a Transfer and a Queued");
+    }
+
     function testTheLogIsThatOfSignedBurns() public {
         burnPacked(ASHGROVE, table, toBob(UNIT, 0, 1));
         (uint256 usedAt, Tally memory before, bytes memory order) =
