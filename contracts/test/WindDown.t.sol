@@ -91,6 +91,22 @@ contract WindDownTest is Fixture {
         vm.assertEq(backed.balanceOf(dave), 0);
     }
 
+    function testADepositThatIsStillInTimeIsRefunded() public {
+        govern(minter, abi.encodeCall(IControls.windDown, ()));
+        resume(vault);
+        resume(minter);
+        deposit(alice, bob, 5e6);
+        relay(minter);
+        vm.assertEq(backed.balanceOf(bob), 300e6);
+    }
+
+    function testATotalLossStopsNoLane() public {
+        callAs(address(escrow), address(dollar), abi.encodeCall(dollar.transfer, (address(this), escrow.held())));
+        shareAndResume();
+        relay(vault);
+        vm.assertEq(vault.inbox().cursor(0).count, minter.outbox(0).count);
+    }
+
     function testTheVaultCannotResumeAtParAndAMoveDoesNotEndIt() public {
         windDown();
         move();
