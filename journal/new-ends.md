@@ -23,7 +23,7 @@ The permanent contracts obey one address, and readers filter logs by it. So the 
 | --- | --- |
 | Move batches and signed orders out, as the prototype did | It frees 3,458 bytes of the Vault, which is short of 4,000 before any new function is added |
 | A bare dispatcher, with everything in modules | A module adds 2,679 gas, which is 4.7% of a single burn |
-| **Move deliveries out** | A delivery costs at least 175,000, so nobody notices. The Vault has 17,446 bytes and the Minter 19,494. The largest module has 13,784 |
+| **Move deliveries out** | A delivery costs at least 175,000, so nobody notices. The Vault has 17,568 bytes and the Minter 19,629. The largest module has 13,921 |
 | The end creates its modules | Their code exceeds the limit on init code, and under Amsterdam a block's gas (estimated) |
 | A `fallback` that routes by selector | The end's ABI would not list its functions. One-line stubs do, and the compiler checks them against the interface |
 
