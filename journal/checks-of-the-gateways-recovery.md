@@ -23,3 +23,21 @@ A clean restart under Patroni without synchronous mode leaves the same facts in 
 What is missed is bounded by the links on Brindle: acceptances that no link has followed, and no payment that was made or end that was shown. A repeat pays once, and a look-up says that it cannot tell.
 The setup that `init gateway` writes excludes it, and the doctor warns of any other. So this reading agrees that it is the same limit as [ops-4b](bugs/ops-4b.md), and that one disk cannot do better.
 One answer there was still wrong, which was [the search by key](bugs/warder-3.md) after a recovery.
+
+## What an independent test ran on the real programs
+
+| Case | Result |
+| --- | --- |
+| 47ddc915 is killed with 30 payments under way, and upgraded. A reorg of Brindle alone drops all 70. The operator calls every one `unpaid`, twice, and then names the true ends. The database is emptied, and every request is repeated | On both databases all 70 were listed, `unpaid` was refused, and each recipient was paid once |
+| The same on PostgreSQL, with the 50 instant payments erased for good | They were made good, were in doubt again after the loss, and were paid once |
+| Four kills during SQLite's copy, and a limit on the size of files | The next start went on, and lost nothing |
+| A flipped bit in SQLite's log | Refused, after [warder-1](bugs/warder-1.md) |
+| An asynchronous standby is promoted while the replica that knows better is frozen | The thawed replica stopped both. After a recovery each of four keys had paid once |
+| Zeros in the payments' table without `data_checksums`. With them, zeros in the statuses, and a flipped bit in the keys' index | 503, and nothing was paid again. With the last two, `gateway recover` exits 0, and the gateway stops again at the next request |
+| The older cases guard-5, guard-7 to guard-9, ops-6, record-1 and record-2 | All pass. guard-6 cannot set itself up, since a second replica on SQLite refuses to start |
+| A recorded load of 1,911 orders, with 32 faults and 19 reorgs | Nothing was lost or paid twice. Its checker is from 530cbd75, and flagged two things that are now documented |
+
+Those two were 22 cancelled or refused orders that wait for their deadlines, and two answers that count confirmations from the height before a reorg to a shorter branch. The record shows that both heights had been reached.
+
+A clock that jumps was not tried on SQLite. There it is the gateway's own, which libfaketime cannot move for a Go program, and the clock's tests run on PostgreSQL alone.
+`unpaid` before a repair was tried only in the package's tests and the simulation.
