@@ -64,13 +64,14 @@ A first version took 18 s to find one planted bug, because only a delivery could
 | `Forwarder`, `Fills`, `Rows`, `Record`, `BurnOrders`, `BurnRows`, `DepositBatches`, `PackedBurns`, `LotTable`, and a part of `DepositOrders` | 144 | 24 | Only these features' tests ran. The author found the same and dealt with them, so this run was stopped and not repeated |
 | `Mints`, `Payouts`, `Parking`, `Expiry`, `Dispatch` | 142 | 20 | 13 are now caught by new tests. `redundant.json` has 5 that only save gas, and 2 that only `lab/gas` can see |
 | `Core`, `Endpoint`, `Burning`, `Depositing`, `BackedToken` | 90 | 0 | |
+| `Delivery` | 58 | 1 | It only saves gas |
 
 Several of the 13 guard money. Without four of them, a row that the token took when it was offered again was paid a second time. Without another, a refused filler had the filler before it both repaid and refunded.
 No test noticed if a wind-down went on minting, either: each test's deposit had expired during the timelock anyway.
 
 Foundry has no state gas, so `Parking`'s mutants were also run against `lab/gas`, where 6 of 10 survived. `Parking.t.sol` now reaches that code by making the probed slots cheap.
 
-**Not run:** `Delivery`, `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Claims`, `Shares`, `Module`, `Filling`, `Offering`, `Spooling`, `OnwardBurns`, `OnwardDeposits`, `SignedBurns`, `Lots`, `Wire` and `Words`.
+**Not run:** `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Claims`, `Shares`, `Module`, `Filling`, `Offering`, `Spooling`, `OnwardBurns`, `OnwardDeposits`, `SignedBurns`, `Lots`, `Wire` and `Words`.
 The tool removes nothing inside assembly, so it says nothing of the loops.
 
 One run was thrown away. After a filtered build through a wrapper that compiles in parallel, `forge test` ran 80 tests in place of about 680 and said nothing, so even the check of signatures seemed to be spare.
