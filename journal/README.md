@@ -40,6 +40,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [next-contracts-review](next-contracts-review.md) | Two reviews of the permanent contracts found no theft on a correctly wired bridge. Most findings were about wiring or a move. |
 | [new-ends](new-ends.md) | The ends run deliveries and each new feature in modules, and have over 4,000 bytes to spare. It has the designs and the gas of orders with fees, fills, rows and onward transfers. |
 | [new-ends-first-review](new-ends-first-review.md) | The first review found two ways to empty a Forwarder, and two by which a submitter's gas chose an outcome. All were fixed. |
+| [new-ends-second-review](new-ends-second-review.md) | The second review found a hostile route that could take another's dollars, and a stranger who could expire a busy sender's orders. Both were fixed. |
 
 ## The coordinator
 
@@ -151,6 +152,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [noticing-a-loss](noticing-a-loss.md) | Each replica checks that its last commit is still there. That replaces the guesses about timelines and standbys. |
 | [damaged-pages](damaged-pages.md) | SQLite's pages have checksums, and PostgreSQL has a second record of each key. |
 | [payments-in-doubt](payments-in-doubt.md) | After a too-deep reorg the gateway stops what is in doubt, and lists it for a person. |
+| [gateway-simulation](gateway-simulation.md) | Whole replicas run in a seeded simulation, against the rules that a key pays once and an end never changes. |
 
 ## Speed and capacity
 
