@@ -226,3 +226,4 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |
 | [changed-checks-fees-and-nodes](changed-checks-fees-and-nodes.md) | The checks that changed with the bounds on fees, `#one-node`, the monitor's default and a repair's fees, and a second reading. |
 | [checks-of-the-gateways-recovery](checks-of-the-gateways-recovery.md) | A second reading of the checks that changed with the gateway's recovery. |
+| [second-readings-refusals-fees-routes](second-readings-refusals-fees-routes.md) | A second reading of logged refusals under reorgs, the last changes to fees, and the checker's routes. |

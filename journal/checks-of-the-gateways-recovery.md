@@ -41,3 +41,5 @@ Those two were 22 cancelled or refused orders that wait for their deadlines, and
 
 A clock that jumps was not tried on SQLite. There it is the gateway's own, which libfaketime cannot move for a Go program, and the clock's tests run on PostgreSQL alone.
 `unpaid` before a repair was tried only in the package's tests and the simulation.
+
+A third reading checked the mended `dueEnds`. An order may expire in place of being cancelled only if no cancellation succeeded and the first was refused after its deadline. Without a recorded refusal, it must still be `cancelled`.
