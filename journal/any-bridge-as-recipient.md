@@ -30,4 +30,4 @@ Merging the program into `Bundle` would have saved one of the two, and made two 
 
 **Both ledgers are asked,** because the likely mistake is to paste a Vault's address as the recipient of a deposit. That address has no code on Brindle.
 
-**A false match** needs a stranger's contract that has one of those ten views. It is refused, and nothing is lost.
+**A false match** needs a stranger's contract that has one of those ten views, or that refuses the first call and answers a later one. It is refused, and nothing is lost.

@@ -13,4 +13,4 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run 'OneOfThreeNodes|Answ
 
 **Design.** The wrapper sits below every action, at the level of JSON-RPC, so no action changed. Blocks, logs, receipts and transactions are cut to the fields that the SDK reads before they are compared, since kinds of node add their own. A node votes on logs only if it has the query's last block. Otherwise a liar and a node that is one block late would agree on an empty list.
 
-**Cost.** With three transports, three times the requests, and one more to each for a query of logs. While one node is silent and the other two differ on a number, that read waits a second.
+**Cost.** With three transports, three times the requests, and one more to each for a query of logs. While one node is silent and the other two differ, that read waits a second ([known-4t](known-4t.md)).

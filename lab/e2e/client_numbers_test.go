@@ -53,7 +53,7 @@ func TestAWaitForAnIDIgnoresTheRestOfItsBatch(t *testing.T) {
 }
 
 // The count is of a new process. It includes the checks of both chains' IDs, and the request that sends.
-func TestAPaymentMakesAtMostFifteenRequestsUntilItIsSent(t *testing.T) {
+func TestAPaymentMakesAtMostSeventeenRequestsUntilItIsSent(t *testing.T) {
 	w := start(t, network.Options{})
 	must.Get(w.Pay(w.ctx, w.alice, client.Deposit(w.alice.Address(), 2*dollar, "funds"), client.WaitOptions{Final: true}))
 	for _, command := range [][]string{{"deposit", "--ref"}, {"burn", "--ref"}, {"deposit", "--number"}, {"burn", "--number"}} {

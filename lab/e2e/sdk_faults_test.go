@@ -138,12 +138,15 @@ func TestTheSDKSendsAllThatItMayAndNoMore(t *testing.T) {
 
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})
+	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell", "payment that grows old"})
 }
 
 func TestOneOfThreeNodesChangesNoAnswerOfTheSDKs(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes("sdk/test/quorum.ts", []string{"one faulty node", "node that never answers", "liar beside a late node", "no majority"})
+	w.playScenes("sdk/test/quorum.ts", []string{
+		"one faulty node", "node that never answers", "liar beside a late node", "failure beside a late node",
+		"silence beside a late node", "refusal beside silence", "failure that most nodes share", "no majority",
+	})
 }
 
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {

@@ -1,7 +1,7 @@
 // Scenes with three nodes of each ledger, of which one is at fault. sdk_faults_test.go prepares the network.
 import assert from 'node:assert/strict'
 import { balance, createTrestle, deposit, lookUp, pay, send, type Trestle } from '@trestle/sdk'
-import { custom, toHex } from 'viem'
+import { custom, type Transport, toHex } from 'viem'
 import { account, type Between, type Call, config, from, to, trestle } from './client.ts'
 import { node, passBlocks, play, spending, wallet } from './network.ts'
 
@@ -11,9 +11,17 @@ const slow: Between = async (call, forward) => {
   return reply.status === 'fulfilled' ? reply.value : Promise.reject(reply.reason)
 }
 
+/** Its requests have no deadline to speak of, so a scene that waits for a silent node never ends. */
+const patient =
+  (request: (call: Call) => Promise<unknown>): Transport =>
+  (options) => {
+    const opened = custom({ request }, { retryCount: 0 })(options)
+    return { ...opened, config: { ...opened.config, timeout: 2 ** 30 } }
+  }
+
 function listing(...nodes: Between[]): Trestle {
   const [ashgrove, brindle] = [config.ashgrove({}), config.brindle({})].map((real) =>
-    nodes.map((between) => custom({ request: (call: Call) => between(call, (call) => real.request(call)) }, { retryCount: 0 })),
+    nodes.map((between) => patient((call) => between(call, (call) => real.request(call)))),
   )
   return createTrestle({ ...config, ashgrove, brindle })
 }
@@ -78,6 +86,56 @@ await play({
     const late: Between = async (call, forward) => (call.params?.[0] === block ? null : hides(call, forward))
     await passBlocks(2n)
     await assert.rejects(send(listing(hides, late, slow), { account, order, minBlock }), /do not agree on eth_getLogs/)
+  },
+
+  // The faulty node shows the newest block, which one honest node gets a moment later, and then fails in words of its choice.
+  async 'failure beside a late node'() {
+    let isLate = true
+    const isEstimate = ({ method }: Call): boolean => method === 'eth_estimateGas'
+    const late: Between = (call, forward) => {
+      if (!isEstimate(call) || !isLate) return forward(call)
+      isLate = false
+      return Promise.reject({ code: -32000, message: 'header not found' })
+    }
+    const fails: Between = (call, forward) =>
+      slow(call, isEstimate(call) ? () => Promise.reject({ code: -32000, message: 'insufficient funds' }) : forward)
+    const order = deposit({ to, amount: '2', reference: 'funded' })
+    assert.equal((await send(listing(fails, late, slow), { account, order })).repeat, false)
+  },
+
+  async 'failure that most nodes share'() {
+    const refuses: Between = (call, forward) =>
+      slow(call, call.method === 'eth_estimateGas' ? () => Promise.reject({ code: -32000, message: 'out of gas' }) : forward)
+    const order = deposit({ to, amount: '2', reference: 'too much' })
+    for (const [name, fault] of Object.entries(faults))
+      await assert.rejects(send(listing(fault, refuses, refuses), { account, order }), { code: 'too_much_gas' }, name)
+  },
+
+  // The honest nodes differ once, as they do while a block spreads.
+  async 'silence beside a late node'() {
+    let isLate = true
+    const late: Between = async (call, forward) => {
+      if (call.method !== 'eth_call' || !isLate) return forward(call)
+      isLate = false
+      return '0x'
+    }
+    const client = listing(() => new Promise(() => {}), late, slow)
+    await balance(client, { direction: 'deposits', address: from })
+    assert.equal(isLate, false)
+    process.exit()
+  },
+
+  async 'refusal beside silence'() {
+    const refused = new Set<unknown>()
+    const choosy: Between = (call, forward) => {
+      if (call.method !== 'eth_sendRawTransaction') return forward(call)
+      if (refused.size === 0) refused.add(call.params?.[0])
+      return refused.has(call.params?.[0]) ? Promise.reject({ code: -32000, message: 'transaction underpriced' }) : forward(call)
+    }
+    const client = listing(() => new Promise(() => {}), choosy, choosy)
+    await send(client, { account, order: deposit({ to, amount: '2', reference: 'second offer' }) })
+    assert.equal(refused.size, 1)
+    process.exit()
   },
 
   async 'no majority'() {

@@ -361,6 +361,20 @@ await play({
     assert.equal((await send(hashless, recent)).tx, tx)
   },
 
+  // While `pay` follows a transfer, its block grows old, and the node's index of transactions drops it.
+  async 'payment that grows old'() {
+    let isOld = false
+    const forgetful = through(async (call, forward) => {
+      isOld ||= call.method === 'eth_getTransactionReceipt'
+      if (call.method === 'eth_getTransactionReceipt') return null
+      const reply = await forward(call)
+      return isOld && asksForHead(call) ? { ...Object(reply), number: toHex(BigInt(Object(reply).number) + 200_000n) } : reply
+    })
+    const order = deposit({ to, amount: '3', reference: 'slow' })
+    const onTrouble = (error: unknown) => assert.doesNotMatch(String(error), /too old/)
+    assert.equal((await pay(forgetful, { account, order, onTrouble })).stage, 'minted')
+  },
+
   async 'own payment at a lagging node'() {
     let [height, looks] = [undefined as bigint | undefined, 0]
     const client = stoppedAt(() => (--looks < 0 ? undefined : height))

@@ -4,7 +4,21 @@ import { deposit, Gateway, pay, wait } from '@trestle/sdk'
 import type { Page } from 'playwright-core'
 import { account, trestle } from '../../sdk/test/client.ts'
 import { find, play, spending, until } from '../../sdk/test/network.ts'
-import { api, browser, click, connect, context, friend, newCustomer, openPayments, see, send, sent, visitor } from './browser.ts'
+import {
+  api,
+  browser,
+  click,
+  connect,
+  context,
+  friend,
+  newCustomer,
+  openPayments,
+  see,
+  send,
+  sent,
+  sentOr,
+  visitor,
+} from './browser.ts'
 import { Wallet } from './scripted-wallet.ts'
 
 /** Has the admin pause or resume the Vault. */
@@ -184,16 +198,26 @@ await play({
   // The state no longer knows the payment's block, and a wallet's node may be a load balancer.
   async 'retry of an old payment'() {
     await pay(trestle, { account, order: deposit({ to: friend, amount: '22', reference: 'long ago' }), final: true })
-    const wallet = await openForm()
+    const wallet = await Wallet.open(account) // It is changed before it connects, since the SDK binds its function then.
     await wallet.page.evaluate(`{
       const { request } = ethereum
       ethereum.request = (call) => request(call).then((reply) =>
         call.params?.[0] === 'latest' ? { ...reply, number: '0x' + (Number(reply.number) + 200000).toString(16) } : reply)
     }`)
+    // It may still wait for the caps, or for a resume.
+    await wallet.page.route('**/v1/transfers?sender=*', async (route) => {
+      const page = await (await route.fetch()).json()
+      await route.fulfill({ json: { ...page, transfers: page.transfers.map((each: object) => ({ ...each, final: false })) } })
+    })
+    await connect(wallet.page)
+    await wallet.page.getByLabel('Send without gas').uncheck()
     await wallet.page.getByLabel('Reference').fill('long ago')
     await send(wallet.page, '22')
+    await sentOr(wallet.page, 'too old to check')
+    assert.match(wallet.page.url(), /#\/paid\//)
     await see(wallet.page, 'had been paid already')
     assert.equal(wallet.count('eth_signTypedData_v4'), 0)
+    await wallet.page.unrouteAll({ behavior: 'ignoreErrors' })
   },
 
   async 'invisible characters'() {

@@ -2,7 +2,7 @@ import { type Address, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import { getTransactionReceipt } from 'viem/actions'
 import { ApiError, checkReplicas } from '../api.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
-import { describe, RefusedError, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { describe, RefusedError, TooOldError, TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, referenceOf, refOfOrder } from '../model/order.ts'
 import { ReferenceUsedError } from '../model/used.ts'
 import { queuedBy } from '../reading/search.ts'
@@ -40,6 +40,7 @@ export const pay = sending(async (trestle: Trestle, { account, order, ...options
   let sent = await send(trestle, { account, order, signal, minBlock })
   let deniedSince: number | undefined
   for (; ; await pause(trestle, options)) {
+    let tooOld: TooOldError | undefined // The state shows the reference as used, so there is nothing to send.
     try {
       if (!sent.otherBridge && !(await stands(source, sent.tx, from, order))) {
         const before = sent
@@ -49,8 +50,11 @@ export const pay = sending(async (trestle: Trestle, { account, order, ...options
     } catch (error) {
       if (error instanceof RefusedError) throw new UnconfirmedError(error) // The reorged transaction may still return.
       if (error instanceof UnconfirmedError) throw error
-      if (!signal?.aborted) tell(options.onTrouble, error)
-      continue
+      if (!(error instanceof TooOldError)) {
+        if (!signal?.aborted) tell(options.onTrouble, error)
+        continue
+      }
+      tooOld = error
     }
     try {
       const { transfers, behind, prunedBefore } = await getTransfers(trestle, { tx: sent.tx, signal, minBlock })
@@ -59,6 +63,7 @@ export const pay = sending(async (trestle: Trestle, { account, order, ...options
       if (sent.otherBridge && !behind && (!ours || ours.stage === 'unknown')) break
       // A transfer without an ID is out of the replica's blocks, and not pruned.
       if (!ours && prunedBefore && transfers.every(({ id }) => id)) throw pruned(sent.tx, prunedBefore)
+      if (!ours && tooOld && !behind) throw new UnconfirmedError(tooOld)
       if (ours) show(ours)
       if (ours && isOver(ours, behind, options)) return end(trestle, ours)
     } catch (error) {

@@ -49,7 +49,8 @@ export async function payWithoutGas({ site, sender: { trestle, address }, attemp
 /** A wallet's node is not believed about old blocks, so the API names the transaction of a payment that was made long ago. */
 export async function paidBefore(attempt: Attempt, error: unknown): Promise<Carried> {
   const found = error instanceof CannotTellError ? await lookUpAttempt(attempt).catch(() => undefined) : undefined
-  if (!found?.ours?.final) throw error
+  const { have = 0, need = 0 } = found?.ours?.source.confirmations ?? {}
+  if (!found?.ours || !(found.ours.final || (!found.asOf.behind && have >= need))) throw error
   const tx = found.ours.source.hash
   saveAttempt({ ...attempt, tx })
   return { tx, repeat: true }
