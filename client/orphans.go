@@ -90,11 +90,11 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 	})
 }
 
-// OrphansSince returns the orphans of the repairs since a time. It looks for a repair that is due only while an end is paused.
+// OrphansSince returns the orphans of the repairs since a time, or ErrUnrepaired, even if nobody has paused the bridge yet.
 func (c *Client) OrphansSince(ctx context.Context, source protocol.Side, since time.Time) ([]Orphan, error) {
 	return read(ctx, c, func(both views) (found []Orphan, _ error) {
 		s, err := c.takeSnapshot(ctx, source.Outbound(), both)
-		if err == nil && (s.inbox.Paused || s.outbox.Paused) {
+		if err == nil {
 			err = cmp.Or(both.behind(), s.checkRepaired(ctx))
 		}
 		if err != nil {

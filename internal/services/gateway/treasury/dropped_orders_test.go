@@ -59,3 +59,29 @@ func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
 		})
 	}
 }
+
+// The monitor pauses the bridge only some seconds after a reorg, and the order has expired on the new branch by then.
+func TestADeliveredOrderDoesNotFailBetweenADeepReorgAndThePause(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder := t.TempDir()
+		p := l.StartPayer(t, folder, dollar) // It accepts the order, and does not send it.
+		signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Minute))
+		order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+		p.Accept(order)
+		time.Sleep(10 * time.Second)
+		p.Kill()
+
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		var block uint64
+		l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
+		must.Get(nodes.Submit(t.Context(), gatewaytest.Treasury, signed))
+		time.Sleep(2 * time.Minute)
+		dropFrom(l, protocol.Brindle, block)
+		p = l.StartSponsor(t, folder, nil)
+		time.Sleep(20 * time.Second)
+		govern(l, repairAndResume)
+		p.Await(payments.Sending, store.InDoubt, order)
+		p.ExpectHolds(shop, dollar, 0)
+	})
+}
