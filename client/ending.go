@@ -62,17 +62,32 @@ func (s *Sponsor) dateEnds(ctx context.Context, at *view, offers []*Offer) error
 	if len(ended) == 0 {
 		return nil
 	}
-	rule, err := at.rule(ctx)
-	if err != nil {
-		return err
-	}
-	final, err := at.header(ctx, rule.FinalBlock(0, at.head.Number))
-	var blocks [len(protocol.Sides)]transfer.Block
-	blocks[s.direction.Source()] = transfer.Block{Number: final.Number, Hash: final.Hash, Time: final.Time}
+	final, err := at.finalAsOf(ctx)
 	for _, o := range ended {
-		o.Final = transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle])
+		o.Final = final
 	}
 	return err
+}
+
+// finalAsOf names the newest block that is final in the fastest lane, and none of the other ledger.
+func (v *view) finalAsOf(ctx context.Context) (transfer.AsOf, error) {
+	rule, err := v.rule(ctx)
+	if err != nil {
+		return transfer.AsOf{}, err
+	}
+	final, err := v.header(ctx, rule.FinalBlock(0, v.head.Number))
+	var blocks [len(protocol.Sides)]transfer.Block
+	blocks[v.side] = transfer.Block{Number: final.Number, Hash: final.Hash, Time: final.Time}
+	return transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle]), err
+}
+
+// FinalAsOf names a ledger's newest block that is final in the fastest lane, and none of the other ledger.
+func (c *Client) FinalAsOf(ctx context.Context, side protocol.Side) (transfer.AsOf, error) {
+	at, err := c.source(side.Outbound()).lookCurrent(ctx)
+	if err != nil {
+		return transfer.AsOf{}, err
+	}
+	return at.finalAsOf(ctx)
 }
 
 // isValidSignature is both the selector and the answer of ERC-1271.

@@ -52,8 +52,8 @@ reading and decoding the one JSON row of state, which every transaction does. Th
 | [gatewaysim-1](bugs/gatewaysim-1.md) | 3 in 40 runs with too deep a reorg | The treasury stopped for good |
 | [gatewaysim-3](bugs/gatewaysim-3.md) | once | A busy sender's orders stayed `sent` |
 | [gatewaysim-2](bugs/gatewaysim-2.md), [-4](bugs/gatewaysim-4.md), [-5](bugs/gatewaysim-5.md) | once each | After a loss, a failure became a cancellation, or an end was hidden after its event |
-| [gatewaysim-6](bugs/gatewaysim-6.md), which is open | once | Too deep a reorg paid what had failed, and no list has it |
-| [gatewaysim-7](bugs/gatewaysim-7.md), which is open | once | An order that had been delivered failed just after such a reorg |
+| [gatewaysim-6](bugs/gatewaysim-6.md) | once | Too deep a reorg paid what had failed, and no list had it |
+| [gatewaysim-7](bugs/gatewaysim-7.md) | once | An order that had been delivered failed just after such a reorg |
 
 No key was ever paid twice, and no storm ever failed: every bug needed lost data or too deep a reorg.
 

@@ -72,11 +72,10 @@ func (w *world) mayBeRevived(k *key) bool {
 	return w.isUndermined && (k.request.Order != nil || k.offeredAt.Before(w.underminedAt))
 }
 
-// isUnlisted reports that an order has been paid although it had ended unpaid, and that the gateway has not said so. It does not yet say so
-// of the treasury's payments: see journal/bugs/gatewaysim-6.md.
+// isUnlisted reports that a payment has been made although it had ended unpaid, and that the gateway has not said so.
 func (w *world) isUnlisted(k *key) bool {
 	p := k.purpose
-	return w.story.losses == 0 && k.request.Order != nil && k.isEndedUnpaid() &&
+	return w.story.losses == 0 && k.isEndedUnpaid() &&
 		p.timesPaid(w.ledgers[p.side].head()) > p.count(func(k *key) bool { return !k.isEndedUnpaid() || k.wasListed })
 }
 

@@ -173,8 +173,20 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 }
 
 func (l *leader) carry(ctx context.Context, batch store.Batch) {
-	number := batch.Number
-	l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
+	number, route := batch.Number, batch.Route
+	save := func(ctx context.Context, number int64, unpaid []int64) error {
+		if len(unpaid) > 0 && route < store.SponsoredDeposits {
+			asOf, err := l.options.Client.FinalAsOf(ctx, route.Source())
+			if err == nil {
+				err = l.term.NoteReturns(ctx, number, unpaid, asOf)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return l.term.Carried(ctx, number, unpaid)
+	}
+	l.carriers[route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) })
 }
 
 // carryAgain gives a batch of orders back to its carrier, which alone sends them, or finds that they have expired or were delivered.

@@ -132,7 +132,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 			if err := advance(); err != nil {
 				return err
 			}
-			shown, err := dispatch.Look(ctx, tracker, one.Batch)
+			shown, err := look(ctx, tracker, one)
 			if err == nil {
 				err = visit(one.Batch, of[one.Route.Source()].about(one, shown))
 			}
@@ -141,6 +141,31 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 			}
 		}
 	}
+}
+
+// look is dispatch.Look. A payment that batches have given back is looked up under the reference that it had in each.
+func look(ctx context.Context, tracker *client.Tracker, one store.Doubted) ([]payments.Progress, error) {
+	if one.Returns == nil {
+		return dispatch.Look(ctx, tracker, one.Batch)
+	}
+	copies, owners := one.Batch, []int{}
+	copies.Members = nil
+	shown := make([]payments.Progress, len(one.Members))
+	for i := range one.Members {
+		m := one.Members[i]
+		shown[i].Status = payments.Sending
+		for _, r := range one.Returns[i] {
+			m.Ref = r.Ref
+			copies.Members, owners = append(copies.Members, m), append(owners, i)
+		}
+	}
+	found, err := dispatch.Look(ctx, tracker, copies)
+	for i := 0; i < len(found) && err == nil; i++ {
+		if shown[owners[i]].Status == payments.Sending {
+			shown[owners[i]] = found[i]
+		}
+	}
+	return shown, err
 }
 
 func (e *evidence) about(one store.Doubted, shown []payments.Progress) []Doubt {
@@ -152,6 +177,8 @@ func (e *evidence) about(one store.Doubted, shown []payments.Progress) []Doubt {
 		d.Payment, d.Shown, d.MayRun = one.Payments[i], shown[i], mayRun && !one.Payments[i].Sponsored
 		if one.ValidBefore != nil {
 			d.MayRun = e.finalTime < one.ValidBefore[i]
+		} else if one.Returns != nil && len(one.Returns[i]) > 0 {
+			d.MayRun = e.undecided <= one.Returns[i][0].Batch
 		}
 		if one.Route != store.Instant {
 			d.Like, d.Unread = e.orphans.Like(one.Route, &one.Members[i]), e.unread

@@ -121,7 +121,7 @@ func (d *Doubt) decide(decision Decision) (next payments.Progress, _ error) {
 	return next, nil
 }
 
-// asGivenUp records what became of an order that has failed or been cancelled. It keeps that status.
+// asGivenUp records what became of a payment that has failed or been cancelled. It keeps that status.
 func (d *Doubt) asGivenUp(decision Decision) (next payments.Progress, _ error) {
 	next = payments.Progress{Status: d.Status, Reason: payments.Reason{Code: store.Settled}}
 	switch {

@@ -23,7 +23,7 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		events, listed := ok(f.Events(ctx, 0, 10)), ok(f.List(ctx, Filter{}))
 		f.is(f.write(ctx, func(t *session) error {
 			for _, table := range []string{"gateway_entries", "gateway_costs", "gateway_holdings", "gateway_aside", "gateway_aside_subjects",
-				"gateway_old_keys", "gateway_lost_orphans", "gateway_notes", "gateway_debts", "gateway_refusals", "gateway_unnoted_refusals", "gateway_keys", "gateway_chains", "gateway_origin", "gateway_unwitnessed"} {
+				"gateway_returns", "gateway_old_keys", "gateway_lost_orphans", "gateway_notes", "gateway_debts", "gateway_refusals", "gateway_unnoted_refusals", "gateway_keys", "gateway_chains", "gateway_origin", "gateway_unwitnessed"} {
 				t.exec("DROP TABLE IF EXISTS " + table)
 			}
 			t.exec("DROP INDEX gateway_verdicts_by_route")

@@ -106,7 +106,7 @@ type Ends struct {
 	BySeq        map[int64]payments.Progress
 }
 
-// AreGivenUp reports whether they are orders that failed or were cancelled. The AsOf of each is a block that was final then.
+// AreGivenUp reports whether they are payments that failed or were cancelled. The AsOf of each is a block that was final then.
 func (e Ends) AreGivenUp() bool { return e.Batch == noBatch }
 
 // EndsAtOnce is the most commits that EndsAfter reads.

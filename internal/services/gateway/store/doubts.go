@@ -39,7 +39,7 @@ const (
 	Stranded           Doubt = "A reorg that was deeper than a lane waits has dropped it, and its batch cannot run again."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
-	revived            Doubt = "A reorg that was deeper than a lane waits has dropped the blocks by which the gateway gave this order up, so whoever holds it may have had it paid."
+	revived            Doubt = "A reorg that was deeper than a lane waits has dropped the blocks by which the gateway gave it up, so an order or a batch that was signed earlier may have paid it."
 	voidedBeforeLoss   Doubt = "A repair has voided it, and the database has since lost data, which may have had an earlier end."
 )
 
@@ -135,6 +135,8 @@ type Doubted struct {
 	Payments []payments.Payment
 	// ValidBefore has each member's, if they are orders that were given up.
 	ValidBefore []uint64
+	// Returns has each member's, newest first, if they are payments of the treasury that were given up.
+	Returns [][]Return
 }
 
 // Doubts returns the first payments after a Seq that are in doubt, by their batches, and the last of their Seqs.

@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/transfer"
 )
 
 // These functions are the stored formats. A change to one needs a new schemaVersion and a migration.
@@ -177,11 +178,15 @@ func progressFormat(c *coder, p *payments.Progress) {
 		number(c, &tx.Block)
 	}
 	optional(c, &p.PaidOut, number)
-	number(c, &p.AsOf.Ashgrove)
-	number(c, &p.AsOf.Brindle)
-	c.array(p.AsOf.AshgroveHash[:])
-	c.array(p.AsOf.BrindleHash[:])
-	for _, blockTime := range []*time.Time{&p.AsOf.AshgroveTime, &p.AsOf.BrindleTime, &p.AsOf.Time} {
+	asOfFormat(c, &p.AsOf)
+}
+
+func asOfFormat(c *coder, at *transfer.AsOf) {
+	number(c, &at.Ashgrove)
+	number(c, &at.Brindle)
+	c.array(at.AshgroveHash[:])
+	c.array(at.BrindleHash[:])
+	for _, blockTime := range []*time.Time{&at.AshgroveTime, &at.BrindleTime, &at.Time} {
 		seconds := blockTime.Unix()
 		if near(c, &seconds, new(int64)); c.isReading {
 			*blockTime = time.Unix(seconds, 0).UTC()

@@ -9,16 +9,17 @@ import (
 	"trestle.example/trestle/client/payments"
 )
 
-// An order that has failed or been cancelled is in no batch, but anyone who holds it can have it paid if a deep reorg drops the blocks
-// by which the gateway gave it up. Its event has the final block of that time for its AsOf, and its doubt is kept as the reason of its verdict.
+// A payment that has failed or been cancelled is in no batch. But if a deep reorg drops the blocks by which the gateway gave it up, anyone who
+// holds its order can have it paid, and so can a batch that gave it back.
+// Its event has the final block of that time for its AsOf, and its doubt is kept as the reason of its verdict.
 
-// noBatch is the number under which such orders are compared, listed and settled.
+// noBatch is the number under which such payments are compared, listed and settled.
 const noBatch = 0
 
 // IsGivenUp reports whether a status says that no ledger will pay a payment.
 func IsGivenUp(status payments.Status) bool { return stageOf(status).isUnpaid() }
 
-// DoubtGivenUp puts some orders in doubt, unless they are so already or have been pruned.
+// DoubtGivenUp puts some payments in doubt, unless they are so already or have been pruned.
 func (s *Store) DoubtGivenUp(ctx context.Context, seqs []int64) error {
 	return s.write(ctx, func(t *session) error {
 		if err := t.loadSlots(seqs...); err != nil {
@@ -63,7 +64,7 @@ func (t *session) settleGivenUp(decided map[int64]payments.Progress) error {
 	return nil
 }
 
-// restate changes the reasons of some orders that keep their ends, and whose slots are loaded.
+// restate changes the reasons of some payments that keep their ends, and whose slots are loaded.
 func (t *session) restate(made []change) {
 	var rows []row
 	for i := range made {
@@ -75,9 +76,13 @@ func (t *session) restate(made []change) {
 	t.appendEvents(noBatch, made)
 }
 
-// givenUpDoubts returns some such orders by their routes, as if each route's were a batch. Their slots are loaded.
+// givenUpDoubts returns some such payments by their routes, as if each route's were a batch. Their slots are loaded.
 func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 	stored, err := t.payments(seqs)
+	if err != nil {
+		return nil, err
+	}
+	returns, err := t.returns(seqs)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +94,11 @@ func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 		}
 		one, p := &all[at], &shown[i]
 		one.Members = append(one.Members, Member{Seq: seqs[i], Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Ref: p.Ref, Progress: p.Progress})
-		one.Payments, one.ValidBefore = append(one.Payments, *p), append(one.ValidBefore, stored[i].Request.Order.ValidBefore)
+		if one.Payments = append(one.Payments, *p); p.Sponsored {
+			one.ValidBefore = append(one.ValidBefore, stored[i].Request.Order.ValidBefore)
+		} else {
+			one.Returns = append(one.Returns, returns[seqs[i]])
+		}
 	}
 	return all, err
 }

@@ -91,7 +91,7 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
-	joined(finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration),
+	joined(finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration),
 }
 
 // joined makes one migration of the changes of one release.

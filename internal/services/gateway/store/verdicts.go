@@ -114,6 +114,9 @@ func (t *session) judge(verdicts []Verdict) error {
 		}
 		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
 	}
+	if err := t.dateByReturns(ends); err != nil {
+		return err
+	}
 	t.saveVerdicts(rows)
 	t.askForNotes(denied)
 	t.announce(0, ends)

@@ -185,21 +185,23 @@ func TestTheChainGoesOnAfterAReorgHasMovedABatchToBeforeItsPlan(t *testing.T) {
 	})
 }
 
-func TestAFailedPaymentThatADeepReorgPaysIsListed(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		p, revived := l.StartPayer(t, t.TempDir(), 10*dollar), some("revived", 1, store.Instant, suspect, dollar)
-		payOne(p, "first", store.Instant)
-		l.Halt(protocol.Brindle, true)
-		p.Accept(revived...)
-		p.Await(payments.Sending, "", revived...)
-		time.Sleep(time.Second)
-		var fork uint64
-		l.With(func(w *audittest.World) { fork = w.Brindle.Tip().Number })
-		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Custodian, Data: bridge.Mint.PackSetRefused(suspect, true)})
-		l.Halt(protocol.Brindle, false)
-		p.Await(payments.Failed, "recipient_refused", revived...)
+func setRefused(l *gatewaytest.Ledgers, isRefused bool) {
+	l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Custodian, Data: bridge.Mint.PackSetRefused(suspect, isRefused)})
+}
 
-		l.With(func(w *audittest.World) { // The batch that had reverted now runs.
+// revertBatch has Brindle refuse a payment's recipient just before its batch runs. The function that it returns has a reorg drop the refusal.
+func revertBatch(l *gatewaytest.Ledgers, p *gatewaytest.Payer, revived []store.Submission) (revive func()) {
+	payOne(p, "first", store.Instant)
+	l.Halt(protocol.Brindle, true)
+	p.Accept(revived...)
+	p.Await(payments.Sending, "", revived...)
+	time.Sleep(time.Second)
+	var fork uint64
+	l.With(func(w *audittest.World) { fork = w.Brindle.Tip().Number })
+	setRefused(l, true)
+	l.Halt(protocol.Brindle, false)
+	return func() {
+		l.With(func(w *audittest.World) {
 			var contents [][]evmtest.Tx
 			for _, block := range w.Brindle.Blocks[fork+1:] {
 				contents = append(contents, slices.DeleteFunc(slices.Clone(block.Txs), func(tx evmtest.Tx) bool { return tx.From == audittest.Admin }))
@@ -207,12 +209,42 @@ func TestAFailedPaymentThatADeepReorgPaysIsListed(t *testing.T) {
 			w.Brindle.Rebuild(contents...)
 		})
 		time.Sleep(time.Minute)
+	}
+}
+
+func TestAFailedPaymentThatADeepReorgPaysIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, revived := l.StartPayer(t, t.TempDir(), 10*dollar), some("revived", 1, store.Instant, suspect, dollar)
+		revive := revertBatch(l, p, revived)
+		p.Await(payments.Failed, "recipient_refused", revived...)
+		revive()
+		listed := p.AwaitDoubt(payments.Failed, revived[0].Key)
+		if listed.Shown.Status != payments.Succeeded {
+			t.Errorf("the list says that it is %s", listed.Evidence())
+		}
+		if err := p.Settle(listed.ID, recovery.Unpaid); err == nil {
+			t.Error("it was settled as unpaid")
+		}
+		must.NoError(t, p.Settle(listed.ID, "succeeded"))
+		p.Await(payments.Failed, store.Settled, revived...)
 		p.ExpectHolds(suspect, 0, dollar)
+	})
+}
+
+func TestAPaymentThatADeepReorgPaysInTwoBatchesIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, revived := l.StartPayer(t, t.TempDir(), 10*dollar), some("revived", 1, store.Instant, suspect, dollar)
+		revive := revertBatch(l, p, revived)
+		time.Sleep(4 * time.Second) // Its link has run without it, and is not final.
+		setRefused(l, false)
+		p.Await(payments.Succeeded, "", revived...)
+		revive()
+		p.ExpectHolds(suspect, 0, 2*dollar)
 		var found error
 		if len(p.Doubts()) == 0 {
-			found = errors.New("it is paid, failed and not listed")
+			found = errors.New("it is paid twice, and not listed")
 		}
-		knownbug.Expect(t, "gatewaysim-6", "not listed", found)
+		knownbug.Expect(t, "gatewaysim-8", "not listed", found)
 	})
 }
 

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/transfer"
+)
+
+// returnsMigration adds a row for each payment of the treasury that a batch has given back. It is pruned with the payment.
+var returnsMigration = migration{statements: "CREATE TABLE gateway_returns (seq BIGINT, batch BIGINT, body BYTEA NOT NULL, PRIMARY KEY (seq, batch));"}
+
+// Return says that a batch of the treasury ran without a payment. A transaction that was signed for the batch may still pay it,
+// if a deep reorg drops the blocks in which that happened.
+type Return struct {
+	Batch int64
+	Ref   common.Hash   // which the payment had in that batch
+	AsOf  transfer.AsOf // a final block of the source, by which the batch had run
+}
+
+func returnFormat(c *coder, r *Return) {
+	c.array(r.Ref[:])
+	asOfFormat(c, &r.AsOf)
+}
+
+// NoteReturns must precede Carried for a batch of the treasury that ran without some members. It may be repeated.
+func (term *Term) NoteReturns(ctx context.Context, number int64, unpaid []int64, asOf transfer.AsOf) error {
+	unpaid = slices.Sorted(slices.Values(unpaid))
+	return term.write(ctx, func(t *session) error {
+		b, err := t.batch(number)
+		var rows []row
+		for i := range b.Members {
+			m := &b.Members[i]
+			if _, isUnpaid := slices.BinarySearch(unpaid, m.Seq); isUnpaid && m.IsFollowed() {
+				rows = append(rows, row{[]int64{m.Seq, number}, encodeRow(returnFormat, &Return{Ref: m.Ref, AsOf: asOf})})
+			}
+		}
+		t.insert("gateway_returns", rows, "ON CONFLICT DO NOTHING")
+		return err
+	})
+}
+
+// returns has those of some payments by Seq, newest first.
+func (t *session) returns(seqs []int64) (map[int64][]Return, error) {
+	bySeq := map[int64][]Return{}
+	if len(seqs) == 0 {
+		return bySeq, nil
+	}
+	return bySeq, t.each(func(rows scanner) error {
+		var seq int64
+		var one Return
+		var body []byte
+		if err := rows.Scan(&seq, &one.Batch, &body); err != nil {
+			return err
+		}
+		err := decode(returnFormat, body, &one)
+		bySeq[seq] = append(bySeq[seq], one)
+		return err
+	}, "SELECT seq, batch, body FROM gateway_returns WHERE seq = ANY($1) ORDER BY seq, batch DESC", seqs)
+}
+
+// dateByReturns gives those of some failures and cancellations that a batch has given back the block on which they rest.
+func (t *session) dateByReturns(ends []change) error {
+	returns, err := t.returns(mapped(ends, func(c change) int64 { return c.seq }))
+	for i := range ends {
+		if all := returns[ends[i].seq]; len(all) > 0 {
+			ends[i].AsOf = all[0].AsOf
+		}
+	}
+	return err
+}
