@@ -35,7 +35,7 @@ const patience = 8 * time.Minute
 // has lost data too, nothing may be left of what the gateway has said. A key must still pay once, and every payment must end.
 func (w *world) isExcused(kind string) bool {
 	isAboutWhatWasSaid := kind == endChanged || kind == falseFailure || kind == wrongAnswer
-	return w.isUndermined && (kind == falseSuccess || kind == notPaid || isAboutWhatWasSaid && w.story.losses > 0)
+	return w.isUndermined && (kind == falseSuccess || kind == notPaid || isAboutWhatWasSaid && w.losses > 0)
 }
 
 // purpose is one recipient and amount on one ledger. Twins share one, and so do keys with one reference.

@@ -75,6 +75,9 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 	stands := map[transfer.AsOf]bool{}
 	for seq := range ends.BySeq {
 		stands[ends.BySeq[seq].AsOf] = false
+		for _, r := range ends.Returns[seq] {
+			stands[r.AsOf] = false
+		}
 	}
 	for asOf := range stands {
 		blocks := [...]transfer.Block{asOf.Block(protocol.Ashgrove), asOf.Block(protocol.Brindle)}
@@ -85,7 +88,10 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 			return err
 		}
 	}
-	if maps.DeleteFunc(ends.BySeq, func(_ int64, end payments.Progress) bool { return stands[end.AsOf] }); len(ends.BySeq) == 0 {
+	mayBeRevived := func(seq int64) bool { // by a batch that had run without it
+		return slices.ContainsFunc(ends.Returns[seq], func(r store.Return) bool { return !stands[r.AsOf] })
+	}
+	if maps.DeleteFunc(ends.BySeq, func(seq int64, end payments.Progress) bool { return stands[end.AsOf] && !mayBeRevived(seq) }); len(ends.BySeq) == 0 {
 		return nil
 	} else if ends.AreGivenUp() { // Whatever the ledger shows now, it may yet pay them.
 		return db.DoubtGivenUp(ctx, slices.Sorted(maps.Keys(ends.BySeq)))
@@ -101,7 +107,7 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 	}
 	for i := range shown {
 		seq := batch.Members[i].Seq
-		if now, end := &shown[i], ends.BySeq[seq]; now.Status == end.Status && now.Source == end.Source && now.Destination == end.Destination {
+		if now, end := &shown[i], ends.BySeq[seq]; now.Status == end.Status && now.Source == end.Source && now.Destination == end.Destination && !mayBeRevived(seq) {
 			delete(ends.BySeq, seq)
 		}
 	}

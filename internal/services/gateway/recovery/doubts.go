@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
@@ -19,6 +21,8 @@ type Doubt struct {
 	payments.Payment
 	// Shown is its transfer as the ledgers have it now. The status is Sending if no block has it.
 	Shown payments.Progress
+	// Repeats has its other transfers, from batches that had run without it before the reorg.
+	Repeats []payments.Progress
 	// MayRun means that a transaction which the gateway has signed can still make it, or that it is an order which was given up and has not expired.
 	MayRun bool
 	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
@@ -33,6 +37,9 @@ func (d *Doubt) Evidence() string {
 		text = strings.TrimSpace(fmt.Sprintf("%s %s", d.Shown.Status, d.Shown.Reason.Code)) + ", from transaction " + d.Shown.Source.Hash.Hex()
 		if d.Shown.Destination != (payments.Tx{}) {
 			text += " to " + d.Shown.Destination.Hash.Hex()
+		}
+		for i := range d.Repeats {
+			text += "; an earlier batch has sent it too, in transaction " + d.Repeats[i].Source.Hash.Hex()
 		}
 		return text
 	} else if d.MayRun && d.Sponsored {
@@ -143,42 +150,47 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 	}
 }
 
-// look is dispatch.Look. A payment that batches have given back is looked up under the reference that it had in each.
-func look(ctx context.Context, tracker *client.Tracker, one store.Doubted) ([]payments.Progress, error) {
-	if one.Returns == nil {
-		return dispatch.Look(ctx, tracker, one.Batch)
-	}
-	copies, owners := one.Batch, []int{}
+// look returns the transfers that the ledgers show for each member: under its reference, and under those that it had in earlier batches.
+func look(ctx context.Context, tracker *client.Tracker, one store.Doubted) (map[int64][]payments.Progress, error) {
+	copies := one.Batch
 	copies.Members = nil
-	shown := make([]payments.Progress, len(one.Members))
 	for i := range one.Members {
 		m := one.Members[i]
-		shown[i].Status = payments.Sending
-		for _, r := range one.Returns[i] {
-			m.Ref = r.Ref
-			copies.Members, owners = append(copies.Members, m), append(owners, i)
+		if m.Ref != (common.Hash{}) { // A payment of the treasury that is in no batch may have none.
+			copies.Members = append(copies.Members, m)
+		}
+		for _, r := range one.Returns[m.Seq] {
+			if r.Ref != one.Members[i].Ref {
+				m.Ref, m.Progress = r.Ref, payments.Progress{}
+				copies.Members = append(copies.Members, m)
+			}
 		}
 	}
 	found, err := dispatch.Look(ctx, tracker, copies)
-	for i := 0; i < len(found) && err == nil; i++ {
-		if shown[owners[i]].Status == payments.Sending {
-			shown[owners[i]] = found[i]
+	bySeq := map[int64][]payments.Progress{}
+	for i := range found {
+		if seq := copies.Members[i].Seq; found[i].Status != payments.Sending {
+			bySeq[seq] = append(bySeq[seq], found[i])
 		}
 	}
-	return shown, err
+	return bySeq, err
 }
 
-func (e *evidence) about(one store.Doubted, shown []payments.Progress) []Doubt {
+func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress) []Doubt {
 	// A batch without a link was sealed after a cut, which has shut out whatever was signed for its payments.
 	mayRun := e.undecided == 0 || one.Link != client.Link{} && (e.undecided <= one.Number || !one.IsCarried)
-	doubts := make([]Doubt, len(shown))
+	doubts := make([]Doubt, len(one.Members))
 	for i := range doubts {
 		d := &doubts[i]
-		d.Payment, d.Shown, d.MayRun = one.Payments[i], shown[i], mayRun && !one.Payments[i].Sponsored
+		d.Payment, d.Shown, d.MayRun = one.Payments[i], payments.Progress{Status: payments.Sending}, mayRun && !one.Payments[i].Sponsored
+		seq := one.Members[i].Seq
+		if found := shown[seq]; len(found) > 0 {
+			d.Shown, d.Repeats = found[0], found[1:]
+		}
 		if one.ValidBefore != nil {
 			d.MayRun = e.finalTime < one.ValidBefore[i]
-		} else if one.Returns != nil && len(one.Returns[i]) > 0 {
-			d.MayRun = e.undecided <= one.Returns[i][0].Batch
+		} else if returns := one.Returns[seq]; len(returns) > 0 {
+			d.MayRun = d.MayRun || e.undecided <= returns[0].Batch
 		}
 		if one.Route != store.Instant {
 			d.Like, d.Unread = e.orphans.Like(one.Route, &one.Members[i]), e.unread

@@ -138,7 +138,7 @@ func (d *Doubt) asGivenUp(decision Decision) (next payments.Progress, _ error) {
 func (d *Doubt) asUnpaid() (next payments.Progress, _ error) {
 	isUndelivered := d.Shown.Status == payments.Refunded || d.Shown.Reason.Code == "void_refunded"
 	switch {
-	case !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
+	case len(d.Repeats) > 0, !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
 		return next, fmt.Errorf("it could be paid twice, because it is %s", d.Evidence())
 	case !d.Status.Ended() && isUndelivered:
 		return next, errors.New("its transfer has come back, so settle it as refunded or voided, and pay under a new key")

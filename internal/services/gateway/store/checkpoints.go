@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"trestle.example/trestle/client/payments"
@@ -104,6 +105,8 @@ func (t *session) pruneCheckpoints(before int64) (bool, error) {
 type Ends struct {
 	Event, Batch int64 // the last of the commit's events, and their batch
 	BySeq        map[int64]payments.Progress
+	// Returns has those of the payments that an earlier batch gave back, by Seq and newest first. It may have other payments' too.
+	Returns map[int64][]Return
 }
 
 // AreGivenUp reports whether they are payments that failed or were cancelled. The AsOf of each is a block that was final then.
@@ -133,6 +136,18 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 			all = append(all, one)
 			return err
 		}, "SELECT last, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", event, EndsAtOnce)
+		if err != nil {
+			return nil, err
+		}
+		var seqs []int64
+		for i := range all {
+			seqs = slices.AppendSeq(seqs, maps.Keys(all[i].BySeq))
+		}
+		slices.Sort(seqs)
+		returns, err := t.returns(seqs)
+		for i := range all {
+			all[i].Returns = returns
+		}
 		return all, err
 	})
 }

@@ -35,7 +35,7 @@ type Doubt string
 
 // The doubts that name no transaction.
 const (
-	Erased             Doubt = "A reorg that was deeper than a lane waits has dropped or moved a transaction with which it ended."
+	Erased             Doubt = "A reorg that was deeper than a lane waits has dropped or moved a transaction with which it ended, or one that had run without it."
 	Stranded           Doubt = "A reorg that was deeper than a lane waits has dropped it, and its batch cannot run again."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
@@ -135,8 +135,8 @@ type Doubted struct {
 	Payments []payments.Payment
 	// ValidBefore has each member's, if they are orders that were given up.
 	ValidBefore []uint64
-	// Returns has each member's, newest first, if they are payments of the treasury that were given up.
-	Returns [][]Return
+	// Returns has each member's, by Seq and newest first.
+	Returns map[int64][]Return
 }
 
 // Doubts returns the first payments after a Seq that are in doubt, by their batches, and the last of their Seqs.
@@ -154,6 +154,13 @@ func (s *Store) Doubts(ctx context.Context, after int64) (all []Doubted, last in
 		if all, err = t.givenUpDoubts(slices.DeleteFunc(slices.Clone(seqs), func(seq int64) bool { return t.slot(seq).batch != noBatch })); err != nil {
 			return err
 		}
+		returns, err := t.returns(seqs)
+		if err != nil {
+			return err
+		}
+		for i := range all {
+			all[i].Returns = returns
+		}
 		batched := slices.DeleteFunc(seqs, func(seq int64) bool { return t.slot(seq).batch == noBatch })
 		for _, number := range slices.Compact(slices.Sorted(slices.Values(mapped(batched, func(seq int64) int64 { return t.slot(seq).batch })))) {
 			b, err := t.batch(number)
@@ -165,7 +172,7 @@ func (s *Store) Doubts(ctx context.Context, after int64) (all []Doubted, last in
 			if err != nil {
 				return err
 			}
-			one := Doubted{Batch: b}
+			one := Doubted{Batch: b, Returns: returns}
 			for i := range stored {
 				one.Payments = append(one.Payments, s.present(stored[i], b.Members[i].Ref, b.Members[i].Progress))
 			}
@@ -208,6 +215,7 @@ func (s *Store) Settle(ctx context.Context, number int64, decided map[int64]paym
 			made = append(made, change{m.Seq, m.Progress})
 		}
 		t.exec("DELETE FROM gateway_doubts WHERE seq = ANY($1)", mapped(made, func(c change) int64 { return c.seq }))
+		t.exec("DELETE FROM gateway_returns WHERE seq = ANY($1)", ended) // Their new events would be put in doubt again.
 		if err := t.saveProgress(&b, made); err != nil {
 			return err
 		}

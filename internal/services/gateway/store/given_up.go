@@ -82,10 +82,6 @@ func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	returns, err := t.returns(seqs)
-	if err != nil {
-		return nil, err
-	}
 	shown, err := t.describe(stored)
 	for i := range shown {
 		at := slices.IndexFunc(all, func(one Doubted) bool { return one.Route == stored[i].Route })
@@ -96,8 +92,6 @@ func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 		one.Members = append(one.Members, Member{Seq: seqs[i], Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Ref: p.Ref, Progress: p.Progress})
 		if one.Payments = append(one.Payments, *p); p.Sponsored {
 			one.ValidBefore = append(one.ValidBefore, stored[i].Request.Order.ValidBefore)
-		} else {
-			one.Returns = append(one.Returns, returns[seqs[i]])
 		}
 	}
 	return all, err

@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -240,11 +238,15 @@ func TestAPaymentThatADeepReorgPaysInTwoBatchesIsListed(t *testing.T) {
 		p.Await(payments.Succeeded, "", revived...)
 		revive()
 		p.ExpectHolds(suspect, 0, 2*dollar)
-		var found error
-		if len(p.Doubts()) == 0 {
-			found = errors.New("it is paid twice, and not listed")
+		listed := p.AwaitDoubt(payments.Succeeded, revived[0].Key)
+		if len(listed.Repeats) != 1 {
+			t.Errorf("the list says that it is %s", listed.Evidence())
 		}
-		knownbug.Expect(t, "gatewaysim-8", "not listed", found)
+		must.NoError(t, p.Settle(listed.ID, "succeeded"))
+		time.Sleep(time.Minute)
+		if left := p.Doubts(); len(left) > 0 {
+			t.Errorf("it is in doubt again: %s", left[0].Evidence())
+		}
 	})
 }
 
