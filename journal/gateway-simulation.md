@@ -103,3 +103,15 @@ Each row took something out, and played the stories in which that could matter. 
 - **An end is decided in too many places.** Four of the bugs came from an end being in a verdict, a row that awaits a link, an event and a note, with a path that missed one. A state machine should take the note as one of its inputs.
 
 200 seeds run 92% of the statements of `dispatch`, 89% of `treasury` and `sponsor`, 85% of `recovery` and 78% of `store`. They never reach `Store.Reopen` or `DoubtQueued`, which are gaps of the simulation and not dead code.
+
+## A second reading of the judge
+
+| Part | Verdict |
+| --- | --- |
+| `isExcused` | It was too wide. It excused a changed end, a false failure and a wrong answer in any story that would lose data, even before the loss. It now waits for the loss. It still excuses `false success` and `not paid` for every key after too deep a reorg, even one that is first sent after the repair |
+| What stands in for `false success` | It is weaker than the promise. `isErased` wants a remedy only for the treasury's payments, and only if the recipient has nothing. An erased order that is not listed would pass, and so would one erased twin of two. `balanceBooks` does not run in those stories either |
+| `mayBeRevived` | Sound without a loss, now that `isUnlisted` covers the treasury: whatever it lets be paid must be listed. It is wider than it need be, since it takes in orders that are first sent after the reorg. With a loss, nothing checks the list |
+| Storms end after four minutes | Sound. Progress is promised only once faults end, and every rule of safety still runs. The cost is that a late restore or recovery meets no new faults |
+| No wait for a doubt on a key that is refused after a loss | Sound. That gateway has no such payment to list. `created` still judges the refusal, and a later answer that shows the payment brings the wait back |
+
+The stories never reached [gatewaysim-8](bugs/gatewaysim-8.md), which needs a refusal that is lifted between a batch and its finality. The judge would report it as `paid twice`, even though it is now listed.

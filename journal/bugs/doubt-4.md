@@ -4,7 +4,7 @@ Test: go test ./internal/services/gateway/treasury -run TestAFailedOrderThatADee
 # A failed order that a deep reorg let be paid was in no list
 
 **Found by** the same simulation as [doubt-1](doubt-1.md). A customer's order has failed or been cancelled, because a final block was past its deadline or used its reference in another way. A reorg that is deeper than a lane waits drops that block,
-and somebody else who holds the signed order submits it before a repair. The customer's money moves as she signed, and the gateway went on saying that it was not paid. The same can happen to a payment of the treasury that had been in a batch, which is [gatewaysim-6](gatewaysim-6.md).
+and somebody else who holds the signed order submits it before a repair. The customer's money moves as she signed, and the gateway went on saying that it was not paid. The same could happen to a payment of the treasury that had been in a batch, which is [gatewaysim-6](gatewaysim-6.md).
 
 **Cause.** [The check of ends](../payments-in-doubt.md) compared those that name a transaction. A failure names none, and recorded no block.
 

@@ -12,3 +12,5 @@ and the pause comes some seconds after the reorg. [doubt-4](doubt-4.md) did not 
 **Fix.** `OrphansSince` always compares what one ledger has carried out with what the other has sent. The order waits for the repair, and is then in doubt. Without the fix the test gets `failed`.
 
 **Cost.** An order does not fail while the nodes of either ledger lag, and a recovery waits for a repair that is due even if nobody has paused the bridge.
+
+A delivery that runs only after the order has failed is [gatewaysim-9](gatewaysim-9.md), which is open.

@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -60,28 +63,64 @@ func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
 	}
 }
 
-// The monitor pauses the bridge only some seconds after a reorg, and the order has expired on the new branch by then.
+// dropStrangers has a stranger submit an order while its gateway is down. A reorg drops that once the order has been delivered and has expired.
+func dropStrangers(t *testing.T, l *gatewaytest.Ledgers) (folder string, order store.Submission) {
+	folder = t.TempDir()
+	p := l.StartPayer(t, folder, dollar) // It accepts the order, and does not send it.
+	signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Minute))
+	order = store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+	p.Accept(order)
+	time.Sleep(10 * time.Second)
+	p.Kill()
+
+	nodes, _ := l.Connect()
+	defer nodes.Close()
+	var block uint64
+	l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
+	must.Get(nodes.Submit(t.Context(), gatewaytest.Treasury, signed))
+	time.Sleep(2 * time.Minute)
+	dropFrom(l, protocol.Brindle, block)
+	return folder, order
+}
+
+// The monitor pauses the bridge only some seconds after a reorg.
 func TestADeliveredOrderDoesNotFailBetweenADeepReorgAndThePause(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		folder := t.TempDir()
-		p := l.StartPayer(t, folder, dollar) // It accepts the order, and does not send it.
-		signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Minute))
-		order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
-		p.Accept(order)
-		time.Sleep(10 * time.Second)
-		p.Kill()
-
-		nodes, _ := l.Connect()
-		defer nodes.Close()
-		var block uint64
-		l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
-		must.Get(nodes.Submit(t.Context(), gatewaytest.Treasury, signed))
-		time.Sleep(2 * time.Minute)
-		dropFrom(l, protocol.Brindle, block)
-		p = l.StartSponsor(t, folder, nil)
+		folder, order := dropStrangers(t, l)
+		p := l.StartSponsor(t, folder, nil)
 		time.Sleep(20 * time.Second)
 		govern(l, repairAndResume)
 		p.Await(payments.Sending, store.InDoubt, order)
 		p.ExpectHolds(shop, dollar, 0)
+	})
+}
+
+// The signers attested it before the reorg. Ashgrove is set back so that the delivery can come late.
+func TestAFailedOrderThatIsDeliveredAfterADeepReorgIsListed(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, order := dropStrangers(t, l)
+		var delivery evmtest.Block
+		l.With(func(w *audittest.World) {
+			for _, block := range w.Ashgrove.Blocks {
+				if len(block.Txs) > 0 {
+					delivery = block
+				}
+			}
+		})
+		dropFrom(l, protocol.Ashgrove, delivery.Number)
+		p := l.StartSponsor(t, folder, nil)
+		p.Await(payments.Failed, store.OrderExpired, order)
+		for _, tx := range delivery.Txs {
+			l.Submit(protocol.Ashgrove, tx)
+		}
+		time.Sleep(20 * time.Second)
+		govern(l, repairAndResume)
+		time.Sleep(time.Minute)
+		p.ExpectHolds(shop, dollar, 0)
+		var found error
+		if len(p.Doubts()) == 0 {
+			found = errors.New("it is paid, failed and not listed")
+		}
+		knownbug.Expect(t, "gatewaysim-9", "not listed", found)
 	})
 }
