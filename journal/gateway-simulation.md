@@ -115,3 +115,5 @@ Each row took something out, and played the stories in which that could matter. 
 | No wait for a doubt on a key that is refused after a loss | Sound. That gateway has no such payment to list. `created` still judges the refusal, and a later answer that shows the payment brings the wait back |
 
 The stories never reached [gatewaysim-8](bugs/gatewaysim-8.md), which needs a refusal that is lifted between a batch and its finality. The judge would report it as `paid twice`, even though it is now listed.
+
+With the narrower judge and the fixes of gatewaysim-6 to -8, seeds 2,300 to 2,799 gave one failure: seed 2549 stalled, as [gatewaysim-10](bugs/gatewaysim-10.md), which is older and open.

@@ -1,0 +1,38 @@
+package treasury_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestTheTreasuryGoesOnAfterAReorgHasDroppedARecoverysCutAndAllLinksBeforeIt(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		var block uint64
+		l.With(func(w *audittest.World) { block = w.Ashgrove.Tip().Number + 1 })
+		p := l.StartPayer(t, t.TempDir(), 0)
+		payOne(p, "first", store.Deposits)
+		p.Kill()
+		folder, next := t.TempDir(), some("next", 1, store.Deposits, shop, 2*dollar)
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
+		dropFrom(l, protocol.Ashgrove, block)
+		govern(l, repairAndResume)
+		p = l.StartPayer(t, folder, 0)
+		p.Accept(next...)
+		time.Sleep(5 * time.Minute)
+		var found error
+		if must.Get(p.Store.Backlog(t.Context())).Stale == "" && must.Get(p.Store.GetByKey(t.Context(), next[0].Key)).Status == payments.Queued {
+			found = errors.New("it neither sends nor asks for a recovery")
+		}
+		knownbug.Expect(t, "gatewaysim-10", "neither sends", found)
+	})
+}
