@@ -26,7 +26,11 @@ export async function startStandby({ network, record, say }) {
   const flags = ['--write-recovery-conf', '--create-slot', '--slot=standby', '--checkpoint=fast']
   await run(join(programs, 'pg_basebackup'), ['--dbname', `${url}&application_name=standby`, '--pgdata', data, ...flags], asOwner)
   const log = openSync(join(primary.dir, 'standby.log'), 'a')
-  network.spawn(join(programs, 'postgres'), ['-D', data, '-h', '127.0.0.1', '-p', port, '-k', ''], { ...asOwner, stdio: ['ignore', log, log] })
+  const connections = await query(host, 'SHOW max_connections') // A standby with fewer does not start.
+  network.spawn(join(programs, 'postgres'), ['-D', data, '-h', '127.0.0.1', '-p', port, '-k', '', '-N', connections], {
+    ...asOwner,
+    stdio: ['ignore', log, log],
+  })
   await query(host, "ALTER SYSTEM SET synchronous_standby_names = 'standby'")
   await query(host, 'SELECT pg_reload_conf()')
   await eventually('a synchronous standby', async () => (await query(host, 'SELECT sync_state FROM pg_stat_replication')) === 'sync')
