@@ -32,7 +32,7 @@ The verdicts on the attempts are in the open entries: [open-1b](bugs/open-1b.md)
 | [half-full](bugs/half-full.md) | Right. `TestAFeeRisesOnlyWhileThatMayHelp` and `fees.test.ts` got larger blocks, and kept their limits. Each fails without either half of the rule, so both are as strict as before |
 | [old-terms](bugs/old-terms.md) | Right from the pause on, and its tests pass. **It hid a remainder:** [old-terms-b](bugs/old-terms-b.md), which is open |
 | [fork-1](bugs/fork-1.md) | Right. Its test fails without either part. The fork's mark is now in the vote on a header, so a node that leaves out `blockAccessListHash` counts as one that disagrees. That delays, and gives no wrong answer. It was not tried |
-| [fork-2](bugs/fork-2.md) | Right, by reading alone. A reorg across the fork only prices the deposits again |
+| [fork-2](bugs/fork-2.md) | Right, by reading, and its test passes. A reorg across the fork only prices the deposits again |
 
 ## The checker
 

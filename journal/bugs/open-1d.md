@@ -12,6 +12,6 @@ A second column `earlier_payer` was passed over too, though the manual's step, "
 
 **Fix.** Every column with that name counts, in the singular or the plural, and with any number that a spreadsheet adds to it.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The same run on the real programs then paid each row once.
 
 **Cost.** None. A column with any other name is the user's own, so that file names no earlier payer, which is [open-1b](open-1b.md).

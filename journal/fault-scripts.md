@@ -1,0 +1,35 @@
+# The scripts of earlier faults, run again
+
+Each script shows one fault that an independent test once found, on the real programs. It exits 0 if the fault does not show, 1 if it does, and 2 if the script itself broke.
+All ran once at **45098a67**, from one build, three at a time, on light networks and a machine with a load average near 50. No control was run. An exit of 0 shows one case, and not that its cause is gone.
+
+No fault showed. Two scripts broke as they stand, each on a deliberate change, and their adapted copies pass.
+
+| Scripts | Exit | Seen |
+| --- | --- | --- |
+| field-1 | 0 | Under the throttle the coordinator paid 0.00003 coin, at up to 0.029 gwei |
+| field-3, with a pair and with a lone member | 0, 0 | The database has 85 of 85 acknowledged payments, and 32 of 32 |
+| field-5, field-6, field-8, field-9, field-10 | 0 | |
+| open-1, open-6 | 0 | The files are refused, and pay nothing |
+| open-2, open-4 | 0 | Each payment is made once. The gateway refuses open-2's instant payments, and asks for a recovery in open-4 |
+| open-3 | 0 | The look-up gets 410 `payment_unknown` |
+| open-7, user-1, user-2 | 0 | |
+| check-3, check-7 | 0 | |
+| read-1 to read-7, read-9, read-10 | 0 | |
+| read-8 | **2**, and 0 adapted | Its payroll names no payer, so no mint comes. The copy adds the column `payer` |
+| world-1 to world-5 | 0 | |
+| deliver-1 to deliver-7 | 0 | |
+| gate-2 to gate-10 | 0 | |
+| guard-1 to guard-4 | 0 | |
+| ops-1, ops-2, ops-3, ops-5 | 0 | |
+| govern-1 | 0 | |
+| govern-2 | **2**, and 0 adapted | Its direct burn after the repair pays no fee, and reverts with `WrongFee`, since the repair [raises the fees](bugs/yard-1c.md). The copy pays that gwei, and the burn is released |
+| pay-1 to pay-18, gate-1, govern-3, as adapted copies only | 0 | [one-payer.md](one-payer.md) has the adaptations. In pay-15 the file also names the earlier payer |
+
+## Not run
+
+| Scripts | Why |
+| --- | --- |
+| guard-5 to guard-9, ops-6, record-1 to record-3 | They belong to another test |
+| stress-1 to stress-4 | They need heavy load, and the machine had no room |
+| attest-1 to attest-8, gate-11, ops-4 | No time. Of these, attest-1, attest-2, attest-6, gate-11 and ops-4 did not exit 0 at 47ddc915 either, as their entries in bugs/ explain |
