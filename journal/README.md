@@ -208,6 +208,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [fault-scenarios](fault-scenarios.md) | The runs of the fault scenarios on today's contracts, and those that are still to be played. |
 | [recorded-runs](recorded-runs.md) | Under kills, lag, reorgs and stalls no answer was wrong and no event was lost. Under tight caps, one answer about health was wrong. |
 | [last-searches](last-searches.md) | All 50 chaos runs passed. Eight of 25,000 seeds failed: seven by a reverted batch, and one by a false alarm. |
+| [fault-scripts](fault-scripts.md) | The results of the scripts that show known faults. |
 
 ## Fixes and changed tests
 

@@ -6,6 +6,19 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**After 47ddc915.** One whole run at that commit failed 7 of 28 stories. Five were traced: `surge` ([window-1](bugs/window-1.md), [window-2](bugs/window-2.md)), `amnesia` ([amnesia-1](bugs/amnesia-1.md)), `upheaval` ([upheaval-1](bugs/upheaval-1.md)),
+`slips` ([promise-2](bugs/promise-2.md)) and, by reading and simulation, `gateway` ([promise-1](bugs/promise-1.md)). `outages` has a likely cause in promise-2. The late answers of `peak`, and the mint p99 of 30.1 s in `surge`, were not traced.
+
+Since then only single stories have been played, beside other work, at load averages of up to 130. `surge` has been played only at a fifth of its load.
+
+| Story | Product | Checks kept | What broke, and why |
+| --- | --- | --- | --- |
+| `slips`, twice | 47ddc915 | 29 of 29, and 28 of 29 | The judge, in the second (promise-2) |
+| `gateway`, `outages` | 47ddc915 | 56 of 56, 52 of 52 | Nothing |
+| `payroll` | with logged refusals | 38 of 39 | One status took 4.0 s on saturated cores. It was not traced |
+| `amnesia` | d832898b | 51 of 51 | Nothing |
+| `gateway` | d832898b | It broke off | The story's standby allowed fewer connections than the lab's primary now does, and did not start. It now takes the primary's setting |
+
 **After bf525d5d,** by which a repair ends signed orders, stories were played one at a time on five cores, beside other work on the machine's other cores.
 All but `move` had [the mended checks](changed-checks-since-530cbd75.md#the-checks-that-changed-when-a-repair-began-to-end-signed-orders-bf525d5d).
 
