@@ -27,7 +27,7 @@ var (
 
 // park delivers some payouts that the token refuses, and has the debt paid after each but the last.
 func park(w *audittest.World, count int, inOneBlock bool) []protocol.Entry {
-	route, consumed := audittest.Deployment.Route(protocol.Payouts), w.Status(protocol.Ashgrove).Consumed()
+	route, consumed := audittest.Deployment.Leg(protocol.Payouts), w.Status(protocol.Ashgrove).Consumed()
 	send := func(to common.Address, data []byte) {
 		if w.Ashgrove.Submit(evmtest.Tx{From: audittest.Admin, To: to, Data: data}); !inOneBlock {
 			w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + 12)

@@ -17,7 +17,7 @@ func TestNoWayOfSendingPaysAnotherBridge(t *testing.T) {
 	world, rival := audittest.New(t, alice.Address()), common.Address{0xb2}
 	other := evmtest.Deployment(rival, world.Deployment.Ashgrove.ChainID, world.Deployment.Brindle.ChainID)
 	for _, direction := range protocol.Directions {
-		world.Must(world.Source(direction).Deploy(other.Route(direction), rival, rival, audittest.Settings(direction.Source(), [3]uint32{1, 1, 1})))
+		world.Must(world.Source(direction).Deploy(other.Leg(direction), rival, rival, audittest.Settings(direction.Source(), [3]uint32{1, 1, 1})))
 	}
 	goLive(t, world, func(w *live) {
 		for _, direction := range protocol.Directions {

@@ -21,7 +21,7 @@ import (
 // of a batch mostly need the same answers.
 type snapshot struct {
 	deployment          protocol.Deployment
-	route               protocol.Route
+	route               protocol.Leg
 	signers             []string
 	feeds               feed.Reader
 	source, destination *view
@@ -57,7 +57,7 @@ type laneEpoch struct {
 
 func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction, both views) (*snapshot, error) {
 	s := &snapshot{
-		deployment: c.deployment, route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
+		deployment: c.deployment, route: c.deployment.Leg(direction), signers: c.config.Signers, feeds: c.feeds,
 		source: both[direction.Source()], destination: both[direction.Destination()],
 		inboxLogs: map[laneEpoch]*laneLog{}, payments: map[common.Address]*debtPayments{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
 	}

@@ -125,12 +125,12 @@ type ledger struct {
 	*testing.T
 	*evmtest.Node
 	provider *bridgetest.Provider
-	route    protocol.Route
+	route    protocol.Leg
 	settings bridge.Settings
 }
 
 func newLedger(t *testing.T, direction protocol.Direction) *ledger {
-	l := &ledger{T: t, route: evmtest.Deployment(admin, 1, 2).Route(direction)}
+	l := &ledger{T: t, route: evmtest.Deployment(admin, 1, 2).Leg(direction)}
 	l.settings = evmtest.Settings(direction.Source(), admin, []common.Address{{3}, {4}, {5}}, common.Address{6})
 	l.Node = &evmtest.Node{Chain: evmtest.NewChain(l.route.Source.ChainID, new(time.Unix(1_800_000_000, 0)))}
 	l.provider = bridgetest.Hosted(l.Node, time.Second, new(bridgetest.Meter))

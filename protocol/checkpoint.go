@@ -77,7 +77,7 @@ var (
 )
 
 // Digest is the EIP-712 hash of a checkpoint, bound to the destination's inbox and its repair epoch.
-func (r Route) Digest(epoch uint64, checkpoint Checkpoint) common.Hash {
+func (r Leg) Digest(epoch uint64, checkpoint Checkpoint) common.Hash {
 	lanes := make([][]byte, Lanes)
 	for lane, position := range checkpoint {
 		lanes[lane] = crypto.Keccak256(positionType, word(position.Count), position.Hash[:])

@@ -110,7 +110,7 @@ func (d Deployment) TokenName(side Side) string {
 }
 
 // Identity tells one bridge from another, for deciding whether stored data belongs to it. A move does not change it.
-func (d Deployment) Identity() common.Hash { return d.Route(Deposits).Origin()[0].Hash }
+func (d Deployment) Identity() common.Hash { return d.Leg(Deposits).Origin()[0].Hash }
 
 // IsVersion1 reports whether the file is that of a bridge of version 1, which can only be taken over.
 func (d Deployment) IsVersion1() bool {
@@ -177,19 +177,19 @@ func (d Direction) Source() Side {
 // Destination is the ledger whose inbox the direction feeds.
 func (d Direction) Destination() Side { return d.Source().Other() }
 
-// Route is one direction of one deployment.
-type Route struct {
+// Leg is one direction of one route.
+type Leg struct {
 	Direction           Direction
 	Source, Destination End
 }
 
-// Route returns the ends of a direction.
-func (d Deployment) Route(direction Direction) Route {
-	return Route{direction, d.End(direction.Source()), d.End(direction.Destination())}
+// Leg returns the ends of a direction.
+func (d Deployment) Leg(direction Direction) Leg {
+	return Leg{direction, d.End(direction.Source()), d.End(direction.Destination())}
 }
 
-// Origin is the checkpoint of an empty outbox. Its hashes tie all later ones to this route.
-func (r Route) Origin() (origin Checkpoint) {
+// Origin is the checkpoint of an empty outbox. Its hashes tie all later ones to this leg.
+func (r Leg) Origin() (origin Checkpoint) {
 	for lane := range origin {
 		origin[lane].Hash = crypto.Keccak256Hash(
 			word(r.Source.ChainID), addressWord(r.Source.Ends()[0]),

@@ -80,7 +80,7 @@ type SignedCheckpoint struct {
 }
 
 // Verify checks a signed checkpoint as the route's destination would, given its epoch and signer set, and returns the signer.
-func (r Route) Verify(epoch uint64, signers []common.Address, signed SignedCheckpoint) (common.Address, error) {
+func (r Leg) Verify(epoch uint64, signers []common.Address, signed SignedCheckpoint) (common.Address, error) {
 	signer, err := signed.Signature.Recover(r.Digest(epoch, signed.Lanes))
 	if err == nil && !slices.Contains(signers, signer) {
 		return common.Address{}, fmt.Errorf("the signature is by %s, which is not a current signer", signer)

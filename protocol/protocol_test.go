@@ -65,7 +65,7 @@ func FuzzSegmentsSurvivePacking(f *testing.F) {
 // The digest is written out by hand, so it is checked against go-ethereum's general EIP-712 encoder.
 // That the contracts agree with it is shown by every delivery in the end-to-end tests.
 func TestDigestIsEIP712(t *testing.T) {
-	route := protocol.Route{Destination: protocol.End{ChainID: 7_002, Inbox: common.Address{0xb}}}
+	route := protocol.Leg{Destination: protocol.End{ChainID: 7_002, Inbox: common.Address{0xb}}}
 	checkpoint := route.Origin()
 	var lanes []any
 	for lane := range checkpoint {

@@ -134,7 +134,7 @@ func isFinalAndWaiting(leg transfer.Transfer) bool {
 // runRelayer runs the coordinator's relayer for one direction until ctx ends. It fails at once if the payer has no gas to deliver.
 func runRelayer(ctx context.Context, c *client.Client, payer client.Key, direction protocol.Direction, signers []string, onError func(error)) error {
 	config, defaults := c.Config(), coordinator.DefaultConfig()
-	route, from, to, limits := config.Deployment.Route(direction), config.Brindle, config.Ashgrove, defaults.Ashgrove
+	route, from, to, limits := config.Deployment.Leg(direction), config.Brindle, config.Ashgrove, defaults.Ashgrove
 	if direction == protocol.Deposits {
 		from, to, limits = config.Ashgrove, config.Brindle, defaults.Brindle
 	}

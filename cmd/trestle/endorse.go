@@ -43,7 +43,12 @@ func endorseCommand() *cobra.Command {
 	return command
 }
 
-func (e *endorser) open(*cobra.Command, []string) error { return e.openWith(configfile.LoadDeployment) }
+func (e *endorser) open(*cobra.Command, []string) error {
+	return e.openWith(func(path string) (protocol.Deployment, error) {
+		route, err := configfile.LoadRoute(path, "")
+		return route.Deployment, err
+	})
+}
 
 // openWith connects to the bridge that load returns, given the path of the signer's own deployment file.
 func (e *endorser) openWith(load func(path string) (protocol.Deployment, error)) (err error) {

@@ -71,9 +71,9 @@ func (e *endorser) takeover() *cobra.Command {
 
 // loadTakeover reads a takeover's file. The signer's own must be that of the old bridge, or already the new one's.
 func loadTakeover(path, ownPath string) (protocol.Deployment, error) {
-	own, err := configfile.LoadDeployment(ownPath)
+	own, err := configfile.LoadRoute(ownPath, "")
 	if err != nil && !errors.Is(err, protocol.ErrVersion1) {
-		return own, err
+		return own.Deployment, err
 	}
 	takeover, err := configfile.LoadDeployment(path)
 	if old, _ := takeover.TakenOver(); err == nil && own.Identity() != old.Identity() && own.Identity() != takeover.Identity() {

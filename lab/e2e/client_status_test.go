@@ -227,7 +227,7 @@ func TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom(t *testing.T) {
 // and voids as many numbers.
 func (w *world) forge(entries ...protocol.Entry) (plan bindings.IInboxRepair) {
 	w.t.Helper()
-	route, forgedLane := deployed.Route(protocol.Deposits), protocol.DefaultLaneLimits.LaneOf(entries[0].Amount)
+	route, forgedLane := deployed.Leg(protocol.Deposits), protocol.DefaultLaneLimits.LaneOf(entries[0].Amount)
 	origin, forged := route.Origin(), evmtest.Delivery{Checkpoint: route.Origin()}
 	forged.Add(entries...)
 	forged.Sign(route, 0, w.key("signer-1"), w.key("signer-2"), w.key("signer-3"))

@@ -104,7 +104,7 @@ func (d *lossDrill) forge(direction protocol.Direction, entry protocol.Entry) {
 	for _, name := range stolen {
 		quorum = append(quorum, keys.InMemory(d.privateKey(name)))
 	}
-	route := deployed.Route(direction)
+	route := deployed.Leg(direction)
 	status := d.status(route.Destination)
 	data := evmtest.Deliver(route, status.Epoch, status.Consumed(), quorum, entry)
 	d.must(d.net.Transact(d.ctx, network.AttackerKey, direction.Destination(), route.Destination.Bridge, data))

@@ -136,7 +136,7 @@ func TestABridgeOfAnotherReleaseCanMove(t *testing.T) {
 		settings := evmtest.Settings(side, accounts[network.AdminKey], d.status(deployed.End(side)).Signers)
 		settings.Executors, settings.Confirmations = true, [3]uint32{2, 3, 4}
 		for _, part := range layout.Parts {
-			end.DeployedAt = d.create(deployer, side, otherBuild(settings.Creation(part, layout, first.Route(side.Outbound())).Input()))
+			end.DeployedAt = d.create(deployer, side, otherBuild(settings.Creation(part, layout, first.Leg(side.Outbound())).Input()))
 		}
 	}
 	text, err := toml.Marshal(first)
@@ -185,7 +185,7 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 			settings := bridge.DefaultSettings(side)
 			settings.Inherited, settings.FeeRecipient = w.status(deployed.End(side)).Contracts, common.HexToAddress(somebody)
 			for _, part := range layout.Parts {
-				code := settings.Creation(part, layout, successor.Route(side.Outbound())).Input()
+				code := settings.Creation(part, layout, successor.Leg(side.Outbound())).Input()
 				if side == protocol.Brindle && part == c.part {
 					code = c.alter(code, successor)
 				}

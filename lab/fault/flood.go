@@ -83,7 +83,7 @@ func (f flooding) sign(nonce uint64) (txs []*types.Transaction, err error) {
 		tx, err := keys.SignTx(f.key, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(f.source.ChainID), Nonce: nonce + uint64(len(txs)), GasTipCap: floodTip, GasFeeCap: floodFeeCap,
 			Gas: calls.Gas(), To: &scenario.Flooder,
-			Data: calls.Input(f.plan.Deployment().Route(chain.Outbound())),
+			Data: calls.Input(f.plan.Deployment().Leg(chain.Outbound())),
 		})
 		if err != nil {
 			return nil, err

@@ -43,7 +43,7 @@ func poisonNode(ctx context.Context, a *act) (effect, error) {
 		}
 		state.proxies[a.target] = nil
 		for _, route := range routes {
-			proxy, err := poison.Start(ctx, front, route.Deployment().Route(node.Chain.Outbound()))
+			proxy, err := poison.Start(ctx, front, route.Deployment().Leg(node.Chain.Outbound()))
 			if err != nil {
 				return effect{}, err
 			}

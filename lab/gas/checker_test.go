@@ -59,7 +59,7 @@ var began = time.Unix(1_800_000_000, 0)
 func newRehearsal(t *testing.T) *rehearsal {
 	r := &rehearsal{t: t, vault: setting{}.newEnd(protocol.Payouts), minter: setting{}.newEnd(protocol.Deposits), seen: [3]int{1, 1, 1}}
 	r.cedarVault = r.vault.addRoute()
-	route := protocol.Route{Direction: protocol.Deposits, Source: r.cedarVault.route.Destination, Destination: r.cedarVault.route.Source}
+	route := protocol.Leg{Direction: protocol.Deposits, Source: r.cedarVault.route.Destination, Destination: r.cedarVault.route.Source}
 	r.cedarMint = &end{Chain: evmtest.NewChain(cedarID, new(began)), End: route.Destination, route: route, cursors: route.Origin(), keys: r.vault.keys}
 	settings := evmtest.Settings(protocol.Brindle, user, evmtest.Addresses(r.vault.keys...))
 	must.NoError(t, r.cedarMint.Deploy(r.cedarVault.route, evmtest.Key("cedar").Address(), issuer, settings))

@@ -48,7 +48,7 @@ var (
 type end struct {
 	*evmtest.Chain
 	protocol.End
-	route   protocol.Route
+	route   protocol.Leg
 	cursors protocol.Checkpoint
 	keys    []keys.Key
 	txGas   uint64
@@ -89,7 +89,7 @@ func settings(usdc *thirdparty.Contracts) []setting {
 
 // newEnd deploys the end that receives inbound, with the user as its admin.
 func (s setting) newEnd(inbound protocol.Direction) *end {
-	e := &end{Chain: evmtest.NewChain(deployment.Route(inbound).Destination.ChainID, new(time.Unix(1_800_000_000, 0))), txGas: params.MaxTxGas}
+	e := &end{Chain: evmtest.NewChain(deployment.Leg(inbound).Destination.ChainID, new(time.Unix(1_800_000_000, 0))), txGas: params.MaxTxGas}
 	if e.Release = s.release; s.amsterdam {
 		e.Rules.AmsterdamTime, e.txGas = new(uint64), blockGas
 	}
@@ -104,7 +104,7 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 	if s.mintsUSDC {
 		deployment.Brindle.Token = deployment.Ashgrove.Token
 	}
-	e.route = deployment.Route(inbound)
+	e.route = deployment.Leg(inbound)
 	e.End, e.cursors = e.route.Destination, e.route.Origin()
 	for i := range signers {
 		e.keys = append(e.keys, evmtest.Key("signer ", i))
@@ -113,7 +113,7 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 	settings := evmtest.Settings(inbound.Destination(), user, evmtest.Addresses(e.keys...))
 	settings.Caps.Burst = 100_000_000 * protocol.Unit // No batch is cut short.
 	settings.Coordinators = []common.Address{user}
-	e.err = cmp.Or(e.err, e.Deploy(deployment.Route(inbound.Reverse()), user, issuer, settings))
+	e.err = cmp.Or(e.err, e.Deploy(deployment.Leg(inbound.Reverse()), user, issuer, settings))
 	if inbound == protocol.Payouts {
 		e.as(issuer, tokenABI.PackMint(e.Custodian, big.NewInt(int64(settings.Caps.Daily))))
 		e.call(e.Token, tokenABI.PackApprove(e.Bridge, math.MaxBig256))

@@ -203,7 +203,7 @@ func TestTheContractsCanBeCreatedInOneTransaction(t *testing.T) {
 			layout, both := bridge.Layout{Deployer: user, Nonce: e.Tip().State.GetNonce(user), Parts: config.Parts()}, deployment
 			both.Ashgrove, both.Brindle = layout.End(protocol.End{ChainID: ashgroveID, Token: deployment.Ashgrove.Token}), layout.End(protocol.End{ChainID: brindleID})
 			for _, part := range layout.Parts {
-				contract := config.Creation(part, layout, both.Route(side.Outbound()))
+				contract := config.Creation(part, layout, both.Leg(side.Outbound()))
 				creation := evmtest.Creation(user, contract.Input())
 				bound := uint64(len(creation.Data)) * params.CostPerStateByte
 				if creation.Gas = e.txGas; s.amsterdam && bound > params.MaxTxGas {

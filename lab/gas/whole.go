@@ -50,7 +50,7 @@ func (e *end) moveToWhole(routes ...bindings.IForwarderRoute) {
 	}
 	settings := evmtest.Settings(side, user, nil)
 	settings.Inherited = bindings.IReaderContracts{Governance: e.Governance, References: e.References, Custodian: e.Custodian, Slot: e.Slot}
-	usual := settings.Creation(bridge.EndPart, bridge.Layout{}, protocol.Route{Direction: side.Outbound(), Source: e.End, Destination: e.route.Source})
+	usual := settings.Creation(bridge.EndPart, bridge.Layout{}, protocol.Leg{Direction: side.Outbound(), Source: e.End, Destination: e.route.Source})
 	inputs := vaultABI.GetABI().Constructor.Inputs
 	arguments := must.Get(inputs.Pack(append(must.Get(inputs.Unpack(usual.Arguments))[:2], e.parts)...))
 	for _, contract := range append(slices.Clip(modules[side]), [...]*bind.MetaData{&bindings.VaultMetaData, &bindings.MinterMetaData}[side]) {
@@ -78,8 +78,8 @@ func (e *end) addRoute() *end {
 	deployer := evmtest.Key("cedar").Address()
 	second := evmtest.Deployment(deployer, ashgroveID, cedarID)
 	second.Ashgrove.Token = e.Token
-	other := &end{Chain: e.Chain, End: second.Ashgrove, route: second.Route(protocol.Payouts), keys: e.keys, txGas: e.txGas}
-	other.err = e.Deploy(second.Route(protocol.Deposits), deployer, issuer, evmtest.Settings(protocol.Ashgrove, user, evmtest.Addresses(e.keys...)))
+	other := &end{Chain: e.Chain, End: second.Ashgrove, route: second.Leg(protocol.Payouts), keys: e.keys, txGas: e.txGas}
+	other.err = e.Deploy(second.Leg(protocol.Deposits), deployer, issuer, evmtest.Settings(protocol.Ashgrove, user, evmtest.Addresses(e.keys...)))
 	other.moveToWhole()
 	e.err = cmp.Or(e.err, other.err)
 	return other

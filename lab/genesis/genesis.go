@@ -131,7 +131,7 @@ func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.Ge
 	ledger.Release = s.Release
 	for _, spec := range routes {
 		deployment := spec.route().Deployment()
-		if err := ledger.Deploy(deployment.Route(chain.Outbound()), spec.route().deployer(), s.parties().Issuer, spec.settings(chain), setup...); err != nil {
+		if err := ledger.Deploy(deployment.Leg(chain.Outbound()), spec.route().deployer(), s.parties().Issuer, spec.settings(chain), setup...); err != nil {
 			return nil, err
 		}
 		ledger.Book(deployment.End(chain).Custodian)

@@ -135,7 +135,7 @@ func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
 			ledger.Rules.OsakaTime = nil                    // The lab's ledgers follow Prague, which has no limit on a transaction's gas.
 			for i, batch := range []int{1, 2, 60, 500, 0} { // The flooder has no tokens left for the last.
 				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
-				input := calls.Input(Deployment.Route(chain.Outbound()))
+				input := calls.Input(Deployment.Leg(chain.Outbound()))
 				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties[0].Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
 				if (receipt.Err != nil) != (i == 4) {
 					t.Errorf("flood %d on %s: %v", i+1, chain, receipt.Err)

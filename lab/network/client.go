@@ -38,7 +38,7 @@ func declared(urls []string) []string {
 func (p *Plan) clientFile() string { return p.Own("client") + ".toml" }
 
 func (p *Plan) clientConfig() client.File {
-	file := client.File{DeploymentFile: p.deploymentFile(), Config: client.Config{Signers: URLs(p.WithRole(Signer))}}
+	file := client.File{DeploymentFile: p.deploymentFile(), Config: client.Config{Signers: p.Route().Under(URLs(p.WithRole(Signer))...)}}
 	for chain, urls := range []*[]string{&file.Ashgrove.URLs, &file.Brindle.URLs} {
 		for _, url := range p.Sockets(protocol.Side(chain)) {
 			*urls = append(*urls, url+p.nodePath())

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/adversary/flood"
@@ -170,7 +171,9 @@ func (p *Plan) writeConfigs() error {
 			return err
 		}
 	}
+	var network configfile.NetworkFile
 	for _, route := range p.Routes() {
+		network.Routes = append(network.Routes, configfile.RouteFile{Name: route.Route().Name, Deployment: route.deploymentFile()})
 		deployment := route.Deployment()
 		deployment.Ashgrove.Labels, deployment.Brindle.Labels = p.Labels[protocol.Ashgrove], p.Labels[protocol.Brindle]
 		if route.Scenario.Route() > 0 {
@@ -180,7 +183,7 @@ func (p *Plan) writeConfigs() error {
 			return err
 		}
 	}
-	return nil
+	return writeTOML(p.NetworkFile(), network)
 }
 
 func writeTOML(path string, value any) error {

@@ -63,7 +63,7 @@ func (w *wiring) gatewayConfig(m Member) any {
 		receiver := "http://" + w.dial(m, w.receivers[m.Route], PublicPort)
 		config.Webhooks = []webhook.Config{{Name: "lab", URL: receiver, SecretFile: shared(keysDir, webhookSecretFile)}}
 	}
-	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
 	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
 	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
 	config.APIKeys = []intake.APIKey{{Name: "lab", SHA256: intake.HashSecret(w.APIKey), Scopes: intake.Scopes}}

@@ -171,7 +171,7 @@ func Erase(dir string) error {
 	for _, route := range p.Routes() {
 		names = append(names, route.deploymentFile(), route.clientFile())
 	}
-	return p.remove(append(names, manifestFile, processesDir, scratchDir, genesisDir, keysDir, planFile)...)
+	return p.remove(append(names, networkFile, manifestFile, processesDir, scratchDir, genesisDir, keysDir, planFile)...)
 }
 
 // EraseData removes what a stopped network has stored, which is nearly all of its size. Configs and logs stay.

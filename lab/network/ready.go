@@ -30,7 +30,19 @@ func (p *Plan) Ready(ctx context.Context, m Member) error {
 		}
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.ControlURL()+"/readyz", nil)
+	if !servesAll[m.Role] {
+		return askReady(ctx, m.ControlURL()+"/readyz")
+	}
+	for _, name := range p.Scenario.RouteNames() {
+		if err := askReady(ctx, m.ControlURL()+"/readyz/"+name); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func askReady(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}

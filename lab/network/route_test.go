@@ -66,7 +66,7 @@ func TestARoutesServicesDialOnlyItsOwnAndShareNoSendingKey(t *testing.T) {
 		client, isMember := plan.Member(e.client)
 		server, _ := plan.Member(e.server)
 		isShared := server.Role == Database || server.IsNode() && server.Chain == protocol.Ashgrove || e.server == customers.Name
-		if isMember && !isShared && client.Route != server.Route {
+		if isMember && !isShared && !client.serves(server.Route) && !server.serves(client.Route) {
 			t.Errorf("%s dials %s", client.Name, server.Name)
 		}
 	}
@@ -79,7 +79,7 @@ func TestARoutesServicesDialOnlyItsOwnAndShareNoSendingKey(t *testing.T) {
 			owners[plan.Accounts[route.Own(name)]] = route.Own(name)
 		}
 	}
-	if hit := plan.Targeted("signer-2"); len(hit) != 3 || hit[2].Name != "signer-2@ledger1" || len(plan.Targeted("signer-2/ledger1")) != 1 {
+	if hit := plan.Targeted("signer-2"); len(hit) != 1 || len(plan.Targeted("signer-2/ledger1")) != 1 {
 		t.Errorf("signer-2 is %v", hit)
 	}
 }

@@ -18,9 +18,10 @@ const deliveryGas = 160_000_000
 
 func (w *wiring) signerConfig(m Member) any {
 	config := signer.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(m.Target)
+	config.Deployment, config.DataDir, config.Key = shared(networkFile), dataDir, w.keyConfig(m.Target)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	config.Ashgrove.URLs, config.Brindle.URLs = w.ownNode(m, protocol.Ashgrove), w.ownNode(m, protocol.Brindle)
+	config.Ashgrove.URLs = w.ownNode(m, protocol.Ashgrove)
+	config.Brindle, config.Routes = tables(w, config.Brindle, func(node *signer.NodeConfig) { node.URLs = w.ownNode(m, protocol.Brindle) })
 	return &config
 }
 
@@ -28,7 +29,7 @@ func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
 	config.Deployment, config.Key, config.Ops.Listen = shared(w.deploymentFile()), w.keyConfig(m.Name), w.listen(m, ControlPort)
 	config.Standby = m.Target != numbered(Coordinator, 1)
-	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
 	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
 		_, maxTxGas := w.GasLimits(protocol.Side(chain))
 		if maxTxGas > params.MaxTxGas { // Within Ethereum's limit, the coordinator keeps its default.
@@ -55,7 +56,7 @@ func (w *wiring) apiConfig(m Member) any {
 	config := api.DefaultConfig()
 	config.Deployment, config.DataDir, config.Retention.Duration = shared(w.deploymentFile()), dataDir, w.Scenario.API.Retention.Duration
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
 	config.GatewayURLs = URLs(w.WithRole(Gateway))
 	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
 		validators := w.Validators(protocol.Side(chain))

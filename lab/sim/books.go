@@ -74,8 +74,8 @@ var (
 )
 
 func openBooks(s protocol.Side, depths [protocol.Lanes]uint64) books {
-	b := books{depths: depths, consumed: deployment.Route((1 - s).Outbound()).Origin()}
-	for lane, origin := range deployment.Route(s.Outbound()).Origin() {
+	b := books{depths: depths, consumed: deployment.Leg((1 - s).Outbound()).Origin()}
+	for lane, origin := range deployment.Leg(s.Outbound()).Origin() {
 		b.outbox[lane] = []*item{{Position: origin, final: true}}
 	}
 	return b

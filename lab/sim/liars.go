@@ -20,7 +20,7 @@ import (
 var outsider = evmtest.Key("outsider")
 
 func sign(key keys.Key, at folio, checkpoint protocol.Checkpoint) protocol.Signature {
-	return protocol.NewSignature(must.Get(key.Sign(deployment.Route(at.source.Outbound()).Digest(at.epoch, checkpoint))))
+	return protocol.NewSignature(must.Get(key.Sign(deployment.Leg(at.source.Outbound()).Digest(at.epoch, checkpoint))))
 }
 
 // lie answers a feed's request in one of the ways that could fool a careless coordinator.

@@ -151,7 +151,7 @@ func (s *signerHost) step(source protocol.Side) {
 	}()
 	isNew := s.attesters[source] == nil
 	if isNew {
-		s.attesters[source] = signer.NewAttester(deployment.Route(source.Outbound()), s.links[source], s.links[1-source],
+		s.attesters[source] = signer.NewAttester(deployment.Leg(source.Outbound()), s.links[source], s.links[1-source],
 			s.key, store{s.disk, source}, signer.DefaultConfig().Ashgrove.MaxHeadAge.Duration)
 	}
 	ctx, attester, loops := context.Background(), s.attesters[source], &s.loops[source]
@@ -290,7 +290,7 @@ func (c *coordinatorHost) step(source protocol.Side) {
 	}
 	if c.relayers[source] == nil {
 		c.relayers[source] = coordinator.NewRelayer(coordinator.Options{
-			Route: deployment.Route(source.Outbound()), Source: c.links[source],
+			Route: deployment.Leg(source.Outbound()), Source: c.links[source],
 			Destination:  &planWatcher{link: c.links[1-source], node: c.nodes[1-source]},
 			RotateSource: c.nodes[source].rotate,
 			Background:   func(task func()) { c.reads[source] = append(c.reads[source], &backgroundRead{task: task}) },

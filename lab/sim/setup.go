@@ -111,7 +111,7 @@ func (w *world) drawLimits(limits coordinator.LedgerConfig, checkpointSize uint6
 }
 
 func (w *world) newLedger(s protocol.Side, t terms) *ledger {
-	end := deployment.Route(s.Outbound()).Source
+	end := deployment.Leg(s.Outbound()).Source
 	clock := w.now.Add(t.clockError - time.Second)
 	chain := evmtest.NewChain(end.ChainID, &clock)
 	if t.isArbitrum {
@@ -155,7 +155,7 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 	if l.tagDistance > 0 {
 		settings.FinalityTag = protocol.TagFinalized
 	}
-	must.Do(chain.Deploy(deployment.Route(l.Outbound()), admin, admin, settings, setup...))
+	must.Do(chain.Deploy(deployment.Leg(l.Outbound()), admin, admin, settings, setup...))
 	if l.Side == protocol.Brindle {
 		for _, user := range users {
 			chain.SetBalance(l.Token, user, uint64(fortune))

@@ -16,7 +16,7 @@ import (
 
 func TestABundleAnswersAsSeparateCallsWould(t *testing.T) {
 	owner := common.Address{2}
-	route := evmtest.Deployment(owner, 1, 2).Route(protocol.Payouts)
+	route := evmtest.Deployment(owner, 1, 2).Leg(protocol.Payouts)
 	node, token := &evmtest.Node{Chain: evmtest.NewChain(2, new(time.Unix(1_800_000_000, 0)))}, route.Source.Token
 	must.NoError(t, node.Deploy(route, owner, owner, evmtest.Settings(protocol.Brindle, owner, []common.Address{{3}, {4}, {5}})))
 	var questions []bridge.Question

@@ -40,7 +40,7 @@ type ledger struct {
 func newLedger(t *testing.T, side protocol.Side) ledger {
 	clock, end := bridgetest.Start, deployment.End(side)
 	node := &evmtest.Node{Chain: evmtest.NewChain(end.ChainID, &clock)}
-	must.Do(node.Deploy(deployment.Route(side.Outbound()), admin, admin, evmtest.Settings(side, admin, evmtest.Addresses(signers...))))
+	must.Do(node.Deploy(deployment.Leg(side.Outbound()), admin, admin, evmtest.Settings(side, admin, evmtest.Addresses(signers...))))
 	node.SetBalance(end.Token, alice, opening)
 	if side == protocol.Ashgrove {
 		node.SetBalance(end.Token, end.Custodian, opening)
@@ -59,7 +59,7 @@ func (l ledger) status() bridge.Status { return must.Get(l.end.Status(l.t.Contex
 
 func (l ledger) deliver(entries ...protocol.Entry) {
 	status := l.status()
-	l.call(admin, status.Contracts.Endpoint, evmtest.Deliver(deployment.Route(l.side.Inbound()), 0, status.Consumed(), signers, entries...))
+	l.call(admin, status.Contracts.Endpoint, evmtest.Deliver(deployment.Leg(l.side.Inbound()), 0, status.Consumed(), signers, entries...))
 }
 
 func burnTo(recipient common.Address) protocol.Entry {
@@ -157,7 +157,7 @@ func TestALaneIsReadAcrossAMoveAndOnlyWithTheNewFile(t *testing.T) {
 	next.Ashgrove = layout.End(deployment.Ashgrove)
 	before := l.Tip().Hash
 	for _, part := range layout.Parts {
-		must.Do(l.Mine(evmtest.Creation(layout.Deployer, settings.Creation(part, layout, next.Route(protocol.Deposits)).Input())))
+		must.Do(l.Mine(evmtest.Creation(layout.Deployer, settings.Creation(part, layout, next.Leg(protocol.Deposits)).Input())))
 	}
 	signatures := evmtest.Sign(l.end.HandoverDigest(l.end.Bridge, next.Ashgrove.Bridge, 1<<40), signers...)
 	handOver := bridge.Endpoint.PackHandOver(next.Ashgrove.Bridge, big.NewInt(1<<40), signatures)

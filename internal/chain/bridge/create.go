@@ -132,7 +132,7 @@ func creation(name string, contract *bind.MetaData, arguments []byte) Creation {
 }
 
 // Creation returns what creates one part at the route's source.
-func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creation {
+func (s Settings) Creation(part Part, l Addresses, route protocol.Leg) Creation {
 	switch side := route.Direction.Source(); part {
 	case AdminPart:
 		return creation("admin's Executor", &bindings.ExecutorMetaData, Executor.PackConstructor(s.Admin))
@@ -163,7 +163,7 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creatio
 //
 // The optional parts are left out, so the end refuses orders with fees, fills, rows and onward transfers, which the services
 // cannot yet read. Give them once the services can: see journal/new-ends.md.
-func (s Settings) endOrModule(name string, contract *bind.MetaData, l Addresses, route protocol.Route) Creation {
+func (s Settings) endOrModule(name string, contract *bind.MetaData, l Addresses, route protocol.Leg) Creation {
 	helpers := slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
 	parts := bindings.Parts{End: route.Source.Bridge, Delivery: route.Source.Delivery}
 	c := creation(name, contract, Endpoint.PackConstructor(s.config(l, route), helpers, parts)).storingRoute(endRouteWords)
@@ -187,7 +187,7 @@ func (s Settings) governance(l Addresses) common.Address {
 	return cmp.Or(s.Inherited.Governance, l.Address(GovernancePart))
 }
 
-func (s Settings) inbox(l Addresses, route protocol.Route) Creation {
+func (s Settings) inbox(l Addresses, route protocol.Leg) Creation {
 	arguments := Inbox.PackConstructor(bindings.InboxConfig{
 		Endpoint: route.Source.Bridge, Governance: s.governance(l),
 		RemoteChainId: new(big.Int).SetUint64(route.Destination.ChainID), Remote: route.Destination.Bridge,
@@ -199,7 +199,7 @@ func (s Settings) inbox(l Addresses, route protocol.Route) Creation {
 	return creation("Inbox", &bindings.InboxMetaData, arguments).storingRoute(inboxRouteWords)
 }
 
-func references(route protocol.Route) Creation {
+func references(route protocol.Leg) Creation {
 	end, windows := route.Source, common.Address{}
 	if route.Direction == protocol.Payouts {
 		windows = end.Custodian
@@ -210,7 +210,7 @@ func references(route protocol.Route) Creation {
 	return creation("References", &bindings.ReferencesMetaData, References.PackConstructor(end.Bridge, windows))
 }
 
-func (s Settings) custodian(l Addresses, route protocol.Route) Creation {
+func (s Settings) custodian(l Addresses, route protocol.Leg) Creation {
 	end, record := route.Source, l.Address(ReferencesPart)
 	switch isEscrow, isHeir := route.Direction == protocol.Deposits, end.Version1 != (common.Address{}); {
 	case isEscrow && isHeir:
@@ -225,7 +225,7 @@ func (s Settings) custodian(l Addresses, route protocol.Route) Creation {
 	return creation("BackedToken", &bindings.BackedTokenMetaData, Mint.PackConstructor(end.Bridge, s.governance(l), record, s.TokenName, s.TokenSymbol))
 }
 
-func (s Settings) config(l Addresses, route protocol.Route) bindings.Config {
+func (s Settings) config(l Addresses, route protocol.Leg) bindings.Config {
 	end, remote := route.Source, route.Destination
 	config := bindings.Config{
 		Inbox: end.Inbox, References: cmp.Or(s.Inherited.References, l.Address(ReferencesPart)), Custodian: end.Custodian, Predecessor: end.Predecessor(),

@@ -16,7 +16,7 @@ import (
 func TestAnEarlierEndGetsTheArgumentsThatItsReleaseGave(t *testing.T) {
 	deployer, inputs := common.Address{1}, bridge.Endpoint.GetABI().Constructor.Inputs
 	for _, side := range protocol.Sides {
-		route := evmtest.Deployment(deployer, 1, 2).Route(side.Outbound())
+		route := evmtest.Deployment(deployer, 1, 2).Leg(side.Outbound())
 		creation := evmtest.Settings(side, deployer, nil).Creation(bridge.EndPart, evmtest.Layout(deployer, side), route)
 		values := must.Get(inputs.Unpack(creation.Arguments))
 		for release, count := range map[bridge.Release]int{bridge.Release530cbd75: 1, bridge.Release47ddc915: 2} {

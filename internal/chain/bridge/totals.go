@@ -38,7 +38,7 @@ func laneTotalOf(count uint64, hash common.Hash, value *big.Int) LaneTotal {
 // OpeningTotals returns the totals of contracts that have just been deployed. No log tells of the debts that they
 // inherit from version 1.
 func OpeningTotals(deployment protocol.Deployment, side protocol.Side) (totals Totals) {
-	outbox, inbox := deployment.Route(side.Outbound()).Origin(), deployment.Route(side.Other().Outbound()).Origin()
+	outbox, inbox := deployment.Leg(side.Outbound()).Origin(), deployment.Leg(side.Other().Outbound()).Origin()
 	for lane := range protocol.Lanes {
 		totals.Outbox[lane].Position, totals.Inbox[lane].Position = outbox[lane], inbox[lane]
 	}

@@ -7,20 +7,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
-	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/protocol"
 )
 
 // CheckAmounts refuses each whole number that a file gives for one of some keys, in any table.
 // The keys are those of amounts, for which Load would take such a number as millionths of a dollar.
 func CheckAmounts(path string, keys ...string) (err error) {
-	var file map[string]any
-	if text, err := fsutil.ReadText(path); err != nil || toml.Unmarshal(text, &file) != nil {
-		return nil // Load reports this.
-	}
-	for _, unquoted := range unquotedIn("", file, keys) {
+	for _, unquoted := range unquotedIn("", peek(path), keys) {
 		err = errors.Join(err, fmt.Errorf("%s: %s", path, unquoted))
 	}
 	return err

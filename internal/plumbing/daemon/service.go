@@ -42,13 +42,15 @@ var errStuck = errors.New("a task has not stopped " + stopWithin.String() + " af
 type Service struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
-	// Deployment and Key are set by Open.
+	Tasks
+	// Network, Deployment and Key are set by Open. Deployment is the first route's.
+	Network    protocol.Network
 	Deployment protocol.Deployment
 	Key        keys.Key
 
 	maxConnections int
 	ops            service.Ops
-	tasks          []func(context.Context) error
+	routes         []*Route
 }
 
 // New returns a service that logs JSON to standard error.
@@ -67,10 +69,11 @@ func New(name string, ops service.Ops) *Service {
 // AllowConnections lets each listener hold so many more connections than usual. Call it before Run.
 func (s *Service) AllowConnections(more int) { s.maxConnections += more }
 
-// Open is New for a service that signs. It also reads the deployment file and unlocks the key.
-func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
+// Open is New for a service that signs. It also reads the network file and unlocks the key.
+func Open(name string, ops service.Ops, networkFile string, key keys.Config) (s *Service, err error) {
 	s = New(name, ops)
-	if s.Deployment, err = configfile.LoadDeployment(deploymentFile); err == nil {
+	if s.Network, err = configfile.LoadNetwork(networkFile); err == nil {
+		s.Deployment = s.Network[0].Deployment
 		s.Key, err = keys.Open(key)
 	}
 	return s, err
@@ -88,35 +91,26 @@ func TuneCollector(percent int, memoryLimit int64) {
 
 // DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
 func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
-	nodes := ethrpc.DialQuorum(s.Deployment.End(side).ChainID, urls...)
-	s.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
-	return nodes
+	return s.dialQuorum(s.Deployment.End(side).ChainID, onHead, urls)
 }
-
-// Loop adds a task that runs the function Loop.
-func (s *Service) Loop(log *slog.Logger, wake service.Wake, interval time.Duration, step func(context.Context) error) {
-	s.Go(func(ctx context.Context) { service.Loop(ctx, log, wake, interval, step) })
-}
-
-// Go adds a task for Run to start. A task returns when its context ends.
-func (s *Service) Go(task func(context.Context)) {
-	s.tasks = append(s.tasks, func(ctx context.Context) error {
-		task(ctx)
-		return nil
-	})
-}
-
-// Try is Go for a task whose error stops the service.
-func (s *Service) Try(task func(context.Context) error) { s.tasks = append(s.tasks, task) }
 
 // Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
 func (s *Service) Serve(address string, secure service.TLS, handler http.Handler) {
-	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
+	s.Try(func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
 }
 
-// Run blocks until every task has stopped. While ready returns an error, /readyz answers 503 with its text.
-func (s *Service) Run(ctx context.Context, ready func() error) error {
-	s.Serve(s.ops.Listen, s.ops.TLS, s.opsHandler(ready))
+// Run blocks until every task has stopped. /readyz/NAME answers 503 with the reason while that route is not ready,
+// and /readyz while none is. So do both while shared, which may be nil, reports a fault of what the routes share.
+func (s *Service) Run(ctx context.Context, shared func() error) error {
+	if shared == nil {
+		shared = func() error { return nil }
+	}
+	ready := func() error { return errors.Join(shared(), s.anyReady()) }
+	mux := s.opsHandler(ready)
+	for _, route := range s.routes {
+		mux.Handle("GET /readyz/"+route.Name, readiness(func() error { return errors.Join(shared(), route.Ready()) }))
+	}
+	s.Serve(s.ops.Listen, s.ops.TLS, mux)
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
 		func() float64 { return service.Indicator(ready() == nil) })
 	return s.runTasks(ctx)
@@ -124,7 +118,7 @@ func (s *Service) Run(ctx context.Context, ready func() error) error {
 
 func (s *Service) runTasks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range s.tasks {
+	for _, task := range s.all {
 		group.Go(func() error { return task(ctx) })
 	}
 	s.Log.Info("started", "version", service.Version())
@@ -140,20 +134,24 @@ func (s *Service) runTasks(ctx context.Context) error {
 	}
 }
 
-func (s *Service) opsHandler(ready func() error) http.Handler {
+func (s *Service) opsHandler(ready func() error) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /readyz", readiness(ready))
+	return mux
+}
+
+func readiness(ready func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
-	})
-	return mux
+	}
 }
 
 func (s *Service) serve(ctx context.Context, address string, secure service.TLS, handler http.Handler) error {

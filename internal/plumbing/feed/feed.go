@@ -1,5 +1,5 @@
 // Package feed fetches a signer's published checkpoints. A signer may be dishonest, so the caller must check each signature
-// with protocol.Route.Verify.
+// with protocol.Leg.Verify.
 package feed
 
 import (

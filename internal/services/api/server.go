@@ -68,7 +68,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 			newestEnd: deployment.End(side).Bridge, restoreVersion1: s.restoreVersion1, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
 		ledger.indexer.HoldsBack = ledger.holdsBack
-		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
+		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Leg(side.Outbound()), len(config.Signers))
 	}
 	return s
 }

@@ -26,7 +26,7 @@ const (
 // signatureTally counts one direction's verified signatures on height checkpoints that have not been delivered yet. It needs
 // no lane checkpoints, because a signer's newest height checkpoint covers every final entry.
 type signatureTally struct {
-	route protocol.Route
+	route protocol.Leg
 
 	mu       sync.Mutex
 	quorum   string              // the epoch and the signers that the votes count for
@@ -48,7 +48,7 @@ type feedState struct {
 	isPending bool
 }
 
-func newSignatureTally(route protocol.Route, feeds int) *signatureTally {
+func newSignatureTally(route protocol.Leg, feeds int) *signatureTally {
 	t := &signatureTally{route: route, feeds: make([]feedState, feeds)}
 	for i := range t.feeds {
 		t.feeds[i].State, t.feeds[i].isPending = unreachable, true

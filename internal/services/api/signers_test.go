@@ -26,7 +26,7 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 			c.Signers = append(c.Signers, feed.URL)
 		}
 	})
-	path, route := "/v1/transactions/"+r.deposit(alice, bob, 5), audittest.Deployment.Route(protocol.Deposits)
+	path, route := "/v1/transactions/"+r.deposit(alice, bob, 5), audittest.Deployment.Leg(protocol.Deposits)
 	r.Ashgrove.Pass(1)
 	r.index()
 	honest := route.Origin()

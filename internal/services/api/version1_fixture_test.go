@@ -110,7 +110,7 @@ func (o *oldBridge) voidSecond() *oldBridge {
 	for lane := range protocol.Lanes {
 		o.send(protocol.Deposits, bob, protocol.Amount(lane+1))
 		for side, direction := range protocol.Directions {
-			origin := bindings.Position{Hash: o.Old.Route(direction).Origin()[lane].Hash}
+			origin := bindings.Position{Hash: o.Old.Leg(direction).Origin()[lane].Hash}
 			plan.Basis[side].Sent[lane], plan.Basis[side].Consumed[lane] = origin, origin
 		}
 		plan.Cursors, plan.Values[lane] = plan.Basis[protocol.Ashgrove].Sent, common.Big0

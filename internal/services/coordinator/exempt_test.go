@@ -52,7 +52,7 @@ func TestTheForecastAgreesWithTheInboxAfterARepair(t *testing.T) {
 			world.Resume()
 			burn(8)
 
-			f := newFeeds(world.Deployment.Route(protocol.Payouts), uint64(world.Status(protocol.Ashgrove).CheckpointSize))
+			f := newFeeds(world.Deployment.Leg(protocol.Payouts), uint64(world.Status(protocol.Ashgrove).CheckpointSize))
 			w := newRealInbox(t, f, world.Ashgrove, world.Brindle, world.Ashgrove, DefaultConfig().Ashgrove)
 			w.observe(t, world.Brindle)
 			for world.Ashgrove.Pass(1); w.deliver(); world.Ashgrove.Pass(1) {

@@ -17,7 +17,7 @@ func underDailyCap(t *testing.T, world *audittest.World, direction protocol.Dire
 	status, node := world.Status(direction.Destination()), world.Source(direction.Reverse())
 	status.Allowance.Limits.Daily = uint64(dollars * protocol.Unit)
 	world.Must(world.Govern(direction, bridge.Inbox.PackLowerCaps(status.Allowance.Limits)))
-	f := newFeeds(world.Deployment.Route(direction), uint64(status.CheckpointSize))
+	f := newFeeds(world.Deployment.Leg(direction), uint64(status.CheckpointSize))
 	return newRealInbox(t, f, node, world.Source(direction), node, DefaultConfig().Ashgrove)
 }
 
@@ -58,7 +58,7 @@ func TestTheForecastAgreesWithTheContractsOnRandomHistories(t *testing.T) {
 					ashgrove := world.Deployment.Ashgrove
 					world.Must(world.Ashgrove.Mine(evmtest.Tx{From: fiatPayer, To: ashgrove.Token, Data: audittest.Dollar.PackApprove(ashgrove.Bridge, big.NewInt(1<<62))}))
 					options := w.relayer.options
-					options.Route = world.Deployment.Route(direction)
+					options.Route = world.Deployment.Leg(direction)
 					w.route, w.relayer = options.Route, NewRelayer(options)
 				}
 				for i := range random.IntN(8) {

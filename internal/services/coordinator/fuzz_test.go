@@ -16,7 +16,7 @@ func FuzzSignerReplies(f *testing.F) {
 	source := bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1})
 	checkpoint := source.Outbox(source.Mine(small).Number)
 	for _, key := range []int{0, 50} { // an honest signer's signature again, and an outsider's
-		raw, _ := evmtest.Key(key).Sign(bridgetest.Deployment.Route(protocol.Deposits).Digest(0, checkpoint))
+		raw, _ := evmtest.Key(key).Sign(bridgetest.Deployment.Leg(protocol.Deposits).Digest(0, checkpoint))
 		text, _ := json.Marshal(protocol.Page{Checkpoints: []protocol.SignedCheckpoint{{Lanes: checkpoint, Signature: protocol.NewSignature(raw)}}})
 		f.Add(text)
 	}

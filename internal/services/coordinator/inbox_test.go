@@ -92,13 +92,13 @@ func TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, clock := rand.New(rand.NewPCG(seed, 0)), bridgetest.Start
-			route, node := audittest.Deployment.Route(protocol.Deposits), &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}
+			route, node := audittest.Deployment.Leg(protocol.Deposits), &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}
 			settings := evmtest.Settings(protocol.Brindle, audittest.Admin, evmtest.Addresses(evmtest.Key(0), evmtest.Key(1), evmtest.Key(2)))
 			settings.CheckpointSize, settings.Coordinators = size, evmtest.Addresses(evmtest.Key(99))
 			settings.Caps = protocol.CapLimits{
 				Daily: protocol.Amount(1+random.IntN(12)) * 1e6 * protocol.Unit, Burst: 600_000 * protocol.Unit, Refill: 10 * time.Second,
 			}
-			must.Do(node.Deploy(audittest.Deployment.Route(protocol.Payouts), audittest.Admin, audittest.Admin, settings))
+			must.Do(node.Deploy(audittest.Deployment.Leg(protocol.Payouts), audittest.Admin, audittest.Admin, settings))
 			limits, user := DefaultConfig().Brindle, common.Address{1}
 			limits.MaxTxGas = gasOf(protocol.Deposits, limits, size)
 			source := audittest.New(t, user)
@@ -159,7 +159,7 @@ func TestEitherTokensMintsFillATransaction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			world := c.deploy(t)
-			f := newFeeds(world.Deployment.Route(protocol.Deposits), uint64(world.Status(protocol.Brindle).CheckpointSize))
+			f := newFeeds(world.Deployment.Leg(protocol.Deposits), uint64(world.Status(protocol.Brindle).CheckpointSize))
 			w := newRealInbox(t, f, world.Brindle, world.Ashgrove, world.Brindle, DefaultConfig().Brindle)
 			var payments []byte
 			for i := range 2_000 {
@@ -185,7 +185,7 @@ func TestEitherTokensMintsFillATransaction(t *testing.T) {
 func TestScaleStartOnAYearOldBridge(t *testing.T) {
 	for _, direction := range protocol.Directions {
 		user, meter := common.Address{1}, new(bridgetest.Meter)
-		old, f := audittest.NewOld(t, user), newFeeds(audittest.Deployment.Route(direction), 400)
+		old, f := audittest.NewOld(t, user), newFeeds(audittest.Deployment.Leg(direction), 400)
 		source, destination := old.Source(direction), old.Source(direction.Reverse())
 		for _, amount := range []protocol.Amount{small, medium, large} {
 			old.Send(direction, user, user, amount*protocol.Unit)

@@ -30,7 +30,7 @@ func payee(i int) common.Address { return crypto.CreateAddress(fiatPayer, uint64
 func newFiatInbox(t *testing.T) fiatInbox {
 	t.Parallel()
 	fiat := audittest.NewFiat(t, fiatPayer)
-	f := newFeeds(fiat.Deployment.Route(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
+	f := newFeeds(fiat.Deployment.Leg(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
 	return fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle), fiat}
 }
 

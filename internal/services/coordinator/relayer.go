@@ -21,7 +21,7 @@ import (
 
 // Options configures a Relayer.
 type Options struct {
-	Route               protocol.Route
+	Route               protocol.Leg
 	Source, Destination ethrpc.Client
 	// RotateSource, if set, makes Source fail over to another of its nodes.
 	RotateSource func()

@@ -25,7 +25,7 @@ const (
 // checkpoints, so the pool verifies signatures only once a threshold of feeds agree. A liar therefore fills only its
 // own feed's space, and costs at most one failed verification for each reply.
 type signaturePool struct {
-	route protocol.Route
+	route protocol.Leg
 	now   time.Time
 
 	epoch     uint64

@@ -25,14 +25,14 @@ const small, medium, large = 10, 20_000, 100_000
 
 // feeds stands in for honest signers, to whom every block is final at once.
 type feeds struct {
-	route     protocol.Route
+	route     protocol.Leg
 	size      uint64
 	heights   []protocol.Checkpoint
 	positions [protocol.Lanes]map[uint64]protocol.Position // at multiples of size
 	signed    map[string]protocol.Signature
 }
 
-func newFeeds(route protocol.Route, size uint64) *feeds {
+func newFeeds(route protocol.Leg, size uint64) *feeds {
 	return &feeds{route: route, size: size, positions: [3]map[uint64]protocol.Position{{}, {}, {}}, signed: map[string]protocol.Signature{}}
 }
 
@@ -88,7 +88,7 @@ type world struct {
 // newWorld has a checkpoint size of four, and lets a transaction consume eight entries.
 func newWorld(t *testing.T, direction protocol.Direction, standby bool) *world {
 	w := &world{
-		T: t, feeds: newFeeds(bridgetest.Deployment.Route(direction), 4),
+		T: t, feeds: newFeeds(bridgetest.Deployment.Leg(direction), 4),
 		source: bridgetest.New(direction, [3]uint32{1, 1, 1}), destination: bridgetest.New(direction.Reverse(), [3]uint32{3, 5, 8}),
 	}
 	w.destination.Status.Threshold, w.destination.Status.CheckpointSize = 3, 4

@@ -95,7 +95,7 @@ func TestFloodOfTheScheduleRaisesFewAlertsAndHidesNothing(t *testing.T) {
 
 func TestAlertsNameAnExecutorsOwnerAndTheContractOfAChange(t *testing.T) {
 	w, creator := start(t), common.Address{0xe}
-	executor := bridge.Settings{Admin: robber}.Creation(bridge.AdminPart, bridge.Layout{}, protocol.Route{})
+	executor := bridge.Settings{Admin: robber}.Creation(bridge.AdminPart, bridge.Layout{}, protocol.Leg{})
 	w.ledgers[ashgrove].Submit(evmtest.Creation(creator, executor.Input()))
 	w.timelocked(ashgrove, w.status(ashgrove).Contracts.Governance, bridge.Governance.PackNominateAdmin(crypto.CreateAddress(creator, 0)))
 	w.timelocked(brindle, w.status(brindle).Contracts.Governance, bridge.Governance.PackNominateAdmin(user))

@@ -155,8 +155,8 @@ func (w *world) deployment() protocol.Deployment {
 	return protocol.Deployment{Ashgrove: w.ends[ashgrove], Brindle: w.ends[brindle]}
 }
 
-func (w *world) route(source protocol.Side) protocol.Route {
-	return w.deployment().Route(source.Outbound())
+func (w *world) route(source protocol.Side) protocol.Leg {
+	return w.deployment().Leg(source.Outbound())
 }
 
 // funding sets the pause key's balance, in whole native tokens.

@@ -51,7 +51,7 @@ func (c redactedError) Unwrap() error { return c.cause }
 // Attester signs one direction's checkpoints. Settle, ReadLogs and Step may run concurrently with each other, but none
 // may run concurrently with itself.
 type Attester struct {
-	route       protocol.Route
+	route       protocol.Leg
 	destination bridge.Bridge
 	key         keys.Key
 	store       Store
@@ -124,7 +124,7 @@ type heldHeight struct {
 
 // NewAttester returns an attester that abstains until both Settle and Step have succeeded.
 func NewAttester(
-	route protocol.Route, source, destination ethrpc.Client, key keys.Key, store Store, maxHeadAge time.Duration,
+	route protocol.Leg, source, destination ethrpc.Client, key keys.Key, store Store, maxHeadAge time.Duration,
 ) *Attester {
 	a := &Attester{
 		route:       route,

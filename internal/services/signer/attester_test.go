@@ -21,7 +21,7 @@ import (
 
 var (
 	testConfirmations = [3]uint32{3, 5, 8}
-	testRoute         = bridgetest.Deployment.Route(protocol.Deposits)
+	testRoute         = bridgetest.Deployment.Leg(protocol.Deposits)
 	testKey           = keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("signer"))))
 )
 

@@ -12,15 +12,16 @@ import (
 
 // Config is a signer's TOML file. It sets no confirmation depths, because those are read from the contracts.
 type Config struct {
-	Deployment string      `toml:"deployment"` // path of the public deployment file
+	Deployment string      `toml:"deployment"` // path of the public network or deployment file
 	DataDir    string      `toml:"data_dir"`
 	Listen     string      `toml:"listen"` // the public feed of signatures
 	TLS        service.TLS `toml:"tls,omitempty"`
 
-	Ashgrove NodeConfig  `toml:"ashgrove"`
-	Brindle  NodeConfig  `toml:"brindle"`
-	Key      keys.Config `toml:"key"`
-	Ops      service.Ops `toml:"ops"`
+	Ashgrove NodeConfig                    `toml:"ashgrove"`
+	Brindle  NodeConfig                    `toml:"brindle"`
+	Routes   configfile.Routes[NodeConfig] `toml:"route,omitempty"`
+	Key      keys.Config                   `toml:"key"`
+	Ops      service.Ops                   `toml:"ops"`
 }
 
 // NodeConfig names the operator's own node of one ledger. There is deliberately no failover: an attacker could force a
@@ -29,6 +30,16 @@ type NodeConfig struct {
 	URLs []string `toml:"urls"` // exactly one
 	// MaxHeadAge is how old the node's newest block may be before the signer abstains.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
+}
+
+// IsSet implements configfile.Table.
+func (n NodeConfig) IsSet() bool { return len(n.URLs) > 0 }
+
+func checkNode(key string, n NodeConfig) error {
+	if n.MaxHeadAge.Duration <= 0 {
+		return errors.New(key + ".max_head_age must be positive")
+	}
+	return ethrpc.CheckOwnNode(key+".urls", n.URLs)
 }
 
 // DefaultConfig holds the settings that a file may leave out.
@@ -40,6 +51,7 @@ func DefaultConfig() Config {
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
+	config.Routes = configfile.DefaultRoutes(path, config.Brindle)
 	err := configfile.Load(path, &config)
 	configfile.Resolve(path, &config.Deployment, &config.DataDir)
 	configfile.Resolve(path, config.TLS.Files()...)
@@ -53,14 +65,11 @@ func (c Config) Validate() error {
 	if c.Deployment == "" || c.DataDir == "" {
 		return errors.New("deployment and data_dir are required")
 	}
-	if c.Ashgrove.MaxHeadAge.Duration <= 0 || c.Brindle.MaxHeadAge.Duration <= 0 {
-		return errors.New("max_head_age must be positive")
-	}
 	return errors.Join(
 		service.CheckListen("listen", c.Listen),
 		c.TLS.Check("tls"),
-		ethrpc.CheckOwnNode("ashgrove.urls", c.Ashgrove.URLs),
-		ethrpc.CheckOwnNode("brindle.urls", c.Brindle.URLs),
+		checkNode("ashgrove", c.Ashgrove),
+		c.Routes.Check(c.Brindle, checkNode),
 		c.Key.Validate(),
 		c.Ops.Validate(),
 	)

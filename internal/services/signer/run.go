@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
@@ -37,29 +39,49 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 
-	ledgers := [2]NodeConfig{config.Ashgrove, config.Brindle}
+	served, err := config.Routes.Served(svc.Network, config.Brindle)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	for _, one := range served {
+		route := svc.Route(one.Route)
+		dir := config.DataDir
+		if !route.IsFirst {
+			dir = filepath.Join(dir, fmt.Sprintf("route-%.8x", route.Identity()))
+			if err := makeDir(dir); err != nil {
+				return err
+			}
+		}
+		route.Mount(mux, Handler(attest(route, [2]NodeConfig{config.Ashgrove, one.Table}, svc.Key, dir)))
+	}
+	svc.Serve(config.Listen, config.TLS, mux)
+	svc.Log.Info("attesting", "address", svc.Key.Address())
+	return svc.Run(ctx, nil)
+}
+
+// attest adds the tasks that sign both directions of a route, and returns their feeds.
+func attest(route *daemon.Route, ledgers [2]NodeConfig, key keys.Key, dir string) map[protocol.Direction]*Feed {
 	var nodes [2]ethrpc.Client
 	var onHead [2]func()
 	for side, ledger := range ledgers {
-		own := ethrpc.Dial(svc.Deployment.End(protocol.Side(side)).ChainID, ledger.URLs[0])
+		own := ethrpc.Dial(route.End(protocol.Side(side)).ChainID, ledger.URLs[0])
 		nodes[side] = own
-		svc.Go(func(ctx context.Context) { own.Watch(ctx, func() { onHead[side]() }) })
+		route.Go(func(ctx context.Context) { own.Watch(ctx, func() { onHead[side]() }) })
 	}
 	feeds := map[protocol.Direction]*Feed{}
 	for _, source := range protocol.Sides {
-		route := svc.Deployment.Route(source.Outbound())
-		attester := NewAttester(route, nodes[source], nodes[source.Other()], svc.Key,
-			FileStore{Dir: config.DataDir, Route: route}, ledgers[source].MaxHeadAge.Duration)
+		leg := route.Leg(source.Outbound())
+		attester := NewAttester(leg, nodes[source], nodes[source.Other()], key, FileStore{Dir: dir, Route: leg}, ledgers[source].MaxHeadAge.Duration)
 		attester.maxDestinationAge = ledgers[source.Other()].MaxHeadAge.Duration
-		feeds[route.Direction], onHead[source] = attester.Feed(), drive(svc, attester)
+		feeds[leg.Direction], onHead[source] = attester.Feed(), drive(route, attester)
 	}
-	svc.Serve(config.Listen, config.TLS, Handler(feeds))
-	svc.Log.Info("attesting", "address", svc.Key.Address())
-	return svc.Run(ctx, func() error { return readiness(feeds) })
+	route.Ready = func() error { return readiness(feeds) }
+	return feeds
 }
 
 // drive adds the tasks that run an attester in real time. It returns the function to call for each new source block.
-func drive(svc *daemon.Service, attester *Attester) (onHead func()) {
+func drive(svc *daemon.Route, attester *Attester) (onHead func()) {
 	log := svc.Log.With("direction", attester.route.Direction)
 	report := newReporter(svc.Metrics, log, attester)
 	sign, read, lag := service.NewWake(), service.NewWake(), &attester.feed.lag
@@ -146,13 +168,21 @@ func readiness(feeds map[protocol.Direction]*Feed) error {
 	return errors.Join(reasons...)
 }
 
+func makeDir(dir string) error {
+	err := os.MkdirAll(dir, 0o700)
+	if err == nil {
+		err = fsutil.SyncDir(filepath.Dir(filepath.Clean(dir)))
+	}
+	if err != nil {
+		return fmt.Errorf("create data_dir: %w", err)
+	}
+	return nil
+}
+
 // lockDataDir keeps two processes from overwriting each other's records.
 func lockDataDir(dir string) (*flock.Flock, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("create data_dir: %w", err)
-	}
-	if err := fsutil.SyncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
-		return nil, fmt.Errorf("create data_dir: %w", err)
+	if err := makeDir(dir); err != nil {
+		return nil, err
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
 	held, err := lock.TryLock()

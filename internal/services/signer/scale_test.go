@@ -207,7 +207,7 @@ func TestScaleStartOnAYearOldBridge(t *testing.T) {
 		for range 401 {
 			old.Send(direction, user, user, protocol.Unit)
 		}
-		route, source, meter := audittest.Deployment.Route(direction), old.Source(direction), new(bridgetest.Meter)
+		route, source, meter := audittest.Deployment.Leg(direction), old.Source(direction), new(bridgetest.Meter)
 		old.Source(direction.Reverse()).Pass(1) // A starting signer waits for a recent block there.
 		// The record is months old. Its anchor is on the chain, so its position is never looked up.
 		anchor, err := source.HeaderByNumber(t.Context(), 1_000_000)

@@ -31,7 +31,7 @@ const copySize = 1024
 // one, and either whole copy covers every signature that was published.
 type FileStore struct {
 	Dir   string
-	Route protocol.Route
+	Route protocol.Leg
 	// fsync replaces (*os.File).Sync in tests, which use it to tell what a power cut would leave.
 	fsync func(*os.File) error
 }

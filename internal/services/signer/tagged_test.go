@@ -26,7 +26,7 @@ import (
 type taggedWorld struct {
 	*testing.T
 	now    time.Time
-	route  protocol.Route
+	route  protocol.Leg
 	chains [2]*evmtest.Chain
 	random *rand.Rand
 }
@@ -39,7 +39,7 @@ func worldWithTags(t *testing.T, destination protocol.FinalityTag) *taggedWorld 
 	t.Parallel()
 	admin, dollar := common.Address{0xa}, bindings.NewDollarToken()
 	d := evmtest.Deployment(admin, 1, 2)
-	w := &taggedWorld{T: t, now: time.Unix(1_800_000_000, 0), route: d.Route(protocol.Deposits), random: rand.New(rand.NewPCG(1, 2))}
+	w := &taggedWorld{T: t, now: time.Unix(1_800_000_000, 0), route: d.Leg(protocol.Deposits), random: rand.New(rand.NewPCG(1, 2))}
 	setup := [2][]evmtest.Tx{{
 		{From: admin, To: d.Ashgrove.Token, Data: dollar.PackMint(depositor, big.NewInt(1e18))},
 		{From: depositor, To: d.Ashgrove.Token, Data: dollar.PackApprove(d.Ashgrove.Bridge, big.NewInt(1e18))},
@@ -48,7 +48,7 @@ func worldWithTags(t *testing.T, destination protocol.FinalityTag) *taggedWorld 
 		settings := evmtest.Settings(side, admin, evmtest.Addresses(testKey, evmtest.Key(2), evmtest.Key(3)))
 		settings.FinalityTag, settings.CheckpointSize = [2]protocol.FinalityTag{protocol.TagFinalized, destination}[side], 16
 		w.chains[side] = evmtest.NewChain(d.End(side).ChainID, &w.now)
-		must.Do(w.chains[side].Deploy(d.Route(side.Outbound()), admin, admin, settings, setup[side]...))
+		must.Do(w.chains[side].Deploy(d.Leg(side.Outbound()), admin, admin, settings, setup[side]...))
 	}
 	return w
 }

@@ -18,7 +18,7 @@ func TestATakeoverLeavesTheOldRecordWholeAndStartsItsOwn(t *testing.T) {
 	heir.Ashgrove.Version1, heir.Ashgrove.Bridge = heir.Ashgrove.Bridge, common.Address{0xa, 0xff}
 	heir.Brindle.Version1, heir.Brindle.Bridge = heir.Brindle.Bridge, common.Address{0xb, 0xff}
 
-	store := signer.FileStore{Dir: dir, Route: heir.Route(protocol.Deposits)}
+	store := signer.FileStore{Dir: dir, Route: heir.Leg(protocol.Deposits)}
 	if record, err := store.Load(0); err != nil || record != (signer.Record{}) {
 		t.Fatalf("the new bridge starts with %+v: %v", record, err)
 	}
@@ -29,7 +29,7 @@ func TestATakeoverLeavesTheOldRecordWholeAndStartsItsOwn(t *testing.T) {
 		Height: 90, Signed: protocol.Checkpoint{{Count: 7, Hash: common.Hash{7}}}, Anchor: signer.BlockID{Number: 83, Hash: common.Hash{8}},
 		Time: 1_800_000_090, Halt: "the ledger was rewritten",
 	}
-	if record, err := (signer.FileStore{Dir: dir, Route: old.Route(protocol.Deposits)}).Load(0); err != nil || record != want {
+	if record, err := (signer.FileStore{Dir: dir, Route: old.Leg(protocol.Deposits)}).Load(0); err != nil || record != want {
 		t.Errorf("the old record is %+v: %v", record, err)
 	}
 }

@@ -36,7 +36,7 @@ func Deployment(deployer common.Address, ashgroveID, brindleID uint64) protocol.
 
 // Deploy creates the contracts at the route's source in the genesis block, and then runs the setup there. Only
 // Ashgrove has a dollar token, and so an issuer. It creates a Slot and executors even if the settings do not use them.
-func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, settings bridge.Settings, setup ...Tx) error {
+func (c *Chain) Deploy(route protocol.Leg, deployer, issuer common.Address, settings bridge.Settings, setup ...Tx) error {
 	genesis, side := c.Tip(), route.Direction.Source()
 	apply := func(tx Tx) error {
 		receipt, err := c.Apply(genesis.Header, genesis.State, tx)
@@ -113,7 +113,7 @@ func (d *Delivery) AddTo(lane int, entry protocol.Entry) {
 }
 
 // Sign replaces the signatures with those of the signers, whose keys must be in memory and so cannot fail.
-func (d *Delivery) Sign(route protocol.Route, epoch uint64, signers ...keys.Key) {
+func (d *Delivery) Sign(route protocol.Leg, epoch uint64, signers ...keys.Key) {
 	d.To, d.Signatures = route.Direction.Destination(), Sign(route.Digest(epoch, d.Checkpoint), signers...)
 }
 
@@ -141,7 +141,7 @@ func (d *Delivery) Calldata() []byte {
 }
 
 // Deliver returns the calldata by which the signers vouch for any entries as the next after an inbox's cursors.
-func Deliver(route protocol.Route, epoch uint64, cursors protocol.Checkpoint, signers []keys.Key, entries ...protocol.Entry) []byte {
+func Deliver(route protocol.Leg, epoch uint64, cursors protocol.Checkpoint, signers []keys.Key, entries ...protocol.Entry) []byte {
 	d := Delivery{Checkpoint: cursors}
 	d.Add(entries...)
 	d.Sign(route, epoch, signers...)

@@ -36,7 +36,7 @@ const (
 
 // past is the year before a chain's first real block. Its headers and logs are made up on demand.
 type past struct {
-	route  protocol.Route // from this ledger
+	route  protocol.Leg // from this ledger
 	blocks uint64
 	wait   uint64 // blocks from an entry to its delivery
 	end    uint64 // the time of the first real block
@@ -49,14 +49,14 @@ type past struct {
 // fills the 128 blocks that a pruned node keeps, so Blocks no longer starts at block 0: use Tip and At.
 //
 // Serve the chain with Pruned.
-func (c *Chain) Age(route protocol.Route) { c.AgeWithWait(route, 0) }
+func (c *Chain) Age(route protocol.Leg) { c.AgeWithWait(route, 0) }
 
 // AgeWithWait is Age for a bridge that delivered each entry so many seconds after it was queued, and not at once.
-func (c *Chain) AgeWithWait(route protocol.Route, seconds uint64) {
+func (c *Chain) AgeWithWait(route protocol.Leg, seconds uint64) {
 	side, world := route.Direction.Source(), c.Tip().State.Copy()
 	p := &past{route: route, wait: seconds / BlockSeconds[side], blocks: yearSeconds / BlockSeconds[side], end: c.now() - (keptStates-1)*BlockSeconds[side]}
-	back := protocol.Route{Direction: route.Direction.Reverse(), Source: route.Destination, Destination: route.Source}
-	for keeper, r := range map[common.Address]protocol.Route{route.Source.Bridge: route, route.Source.Inbox: back} {
+	back := protocol.Leg{Direction: route.Direction.Reverse(), Source: route.Destination, Destination: route.Source}
+	for keeper, r := range map[common.Address]protocol.Leg{route.Source.Bridge: route, route.Source.Inbox: back} {
 		for lane, origin := range r.Origin() {
 			position, chunks := origin, OldCounts[lane]/protocol.ChunkSize
 			for range min(chunks, linkedChunks) + 1 {

@@ -4,7 +4,6 @@ package tooltest
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 )
 
@@ -24,9 +23,23 @@ func Require(t testing.TB, tool string, err error) {
 // Installed returns the path of a file that the Makefile installs in .tools, and calls Require for it.
 func Installed(t testing.TB, name string) string {
 	t.Helper()
-	_, thisFile, _, _ := runtime.Caller(0)
-	path := filepath.Join(filepath.Dir(thisFile), "../../../.tools", name)
+	path := InRepository(".tools", name)
 	_, err := os.Stat(path)
 	Require(t, name, err)
 	return path
 }
+
+// repository is found before any test can leave its package's folder.
+var repository = func() string {
+	dir, _ := os.Getwd()
+	for dir != filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "foundry.toml")); err == nil {
+			break
+		}
+		dir = filepath.Dir(dir)
+	}
+	return dir
+}()
+
+// InRepository returns a path from the repository's root.
+func InRepository(elements ...string) string { return filepath.Join(repository, filepath.Join(elements...)) }

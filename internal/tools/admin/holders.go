@@ -197,7 +197,7 @@ func NewExecutor(contracts []*Contract, owner common.Address, created *Executors
 }
 
 func (r *viewBatch) newExecutor(owner common.Address, created *Executors) Call {
-	creation := bridge.Settings{Admin: owner}.Creation(bridge.AdminPart, bridge.Layout{}, protocol.Route{}).Input()
+	creation := bridge.Settings{Admin: owner}.Creation(bridge.AdminPart, bridge.Layout{}, protocol.Leg{}).Input()
 	return Call{
 		Contract: r.contract, Data: creation, Summary: "create an executor for " + owner.Hex(),
 		created: func(address common.Address) { created[r.contract.Side] = address },

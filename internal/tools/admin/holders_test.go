@@ -102,7 +102,7 @@ func TestAWatchCancelsInTimeAndLeavesTheGuardianRoomToAct(t *testing.T) {
 	w.ends = w.ends[:1]
 	settings := audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
 	settings.Timelock = timelock
-	w.Must(w.Ashgrove.Mine(evmtest.Creation(newcomer, settings.Creation(bridge.GovernancePart, bridge.Layout{}, protocol.Route{}).Input())))
+	w.Must(w.Ashgrove.Mine(evmtest.Creation(newcomer, settings.Creation(bridge.GovernancePart, bridge.Layout{}, protocol.Leg{}).Input())))
 	roles := w.Status(protocol.Ashgrove).Contracts.Governance
 	w.Must(w.Ashgrove.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(roles, world.GetCode(crypto.CreateAddress(newcomer, 0)), 0) }}))
 

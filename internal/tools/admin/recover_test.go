@@ -363,7 +363,7 @@ func TestARepairIsNotPlannedOnABasisThatMayBeFalse(t *testing.T) {
 			w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: remitter, Recipient: relative, Amount: remittance, Detail: 1 << 39}))
 			w.OnBoth(endpoint.PackPause())
 			wrong, inbound := evmtest.EmptyRepair(protocol.Brindle, w.Status(protocol.Brindle)), protocol.Ashgrove
-			wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+			wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Leg(protocol.Deposits).Origin()[0].Hash}, common.Big0
 			if !c.invented {
 				wrong.Basis[inbound].Sent = wrong.Cursors
 			}
@@ -401,7 +401,7 @@ func (w *world) misstate(equal int) {
 	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: remitter, Recipient: relative, Amount: remittance, Detail: 1 << 39}))
 	w.OnBoth(endpoint.PackPause())
 	wrong := evmtest.EmptyRepair(protocol.Brindle, w.Status(protocol.Brindle))
-	wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+	wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Leg(protocol.Deposits).Origin()[0].Hash}, common.Big0
 	wrong.Basis[protocol.Ashgrove].Sent = wrong.Cursors
 	w.Must(w.Execute(protocol.Deposits, inbox.PackRepair(wrong)))
 	w.Give(remittance)

@@ -118,7 +118,7 @@ func (s *Snapshot) readHistory(l *lookups) {
 			return
 		}
 		channel.Repairs = repairs
-		for lane, origin := range s.contracts.Deployment().Route(direction).Origin() {
+		for lane, origin := range s.contracts.Deployment().Leg(direction).Origin() {
 			s.lanes[source][lane] = newLaneLogs(l, s, direction, lane)
 			channel.Lanes[lane] = history.Lane{
 				LaneLogs: s.lanes[source][lane], Seed: origin.Hash,

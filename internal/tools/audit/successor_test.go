@@ -64,7 +64,7 @@ func TestAMoveToASuccessorIsSoundAtEveryStep(t *testing.T) {
 
 func TestTwoEndsOfDifferentBridgesGetNoVerdict(t *testing.T) {
 	w, other := honest(t), evmtest.Deployment(mallory, 1, 2)
-	w.Must(w.Brindle.Deploy(other.Route(protocol.Payouts), mallory, mallory, audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})))
+	w.Must(w.Brindle.Deploy(other.Leg(protocol.Payouts), mallory, mallory, audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})))
 	w.Deployment.Brindle = other.Brindle
 	if _, err := audit.ReadNewest(t.Context(), w.Ledgers(), w.Fresh()); err == nil || !strings.Contains(err.Error(), "not one bridge") {
 		t.Errorf("got %v", err)

@@ -82,7 +82,7 @@ func TestANodeThatIsBehindAccusesNobodyWhenTheOtherLedgersClockIsSlow(t *testing
 	w := audittest.New(t, alice)
 	w.Brindle.Pass(20)
 	w.Send(protocol.Payouts, alice, bob, ten)
-	route := audittest.Deployment.Route(protocol.Payouts)
+	route := audittest.Deployment.Leg(protocol.Payouts)
 	w.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, w.Waiting(protocol.Payouts)...)})
 	w.Ashgrove.MinePending(w.Brindle.Tip().Time - 10)
 	w.Brindle.SetLag(8 * time.Second)
@@ -295,7 +295,7 @@ func TestABlockFullOfPaidDebtsDoesNotPreventARepair(t *testing.T) {
 // It takes a token that refuses a payout and allows the debt's payment in one block, as one that needs more than the payout's gas does.
 func TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair(t *testing.T) {
 	const mostLogs = 20
-	w, route := audittest.New(t, alice), audittest.Deployment.Route(protocol.Payouts)
+	w, route := audittest.New(t, alice), audittest.Deployment.Leg(protocol.Payouts)
 	forged, cursors := protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}, route.Origin()
 	for range mostLogs + 1 {
 		w.Ashgrove.Submit(evmtest.Tx{From: audittest.Admin, To: vault.Token, Data: audittest.Dollar.PackBlacklist(bob)})
@@ -356,7 +356,7 @@ func TestANodeThatIsBehindAccusesNobodyWhenItsOwnLedgersClockIsFast(t *testing.T
 	w.Brindle.Pass(14)
 	w.Send(protocol.Payouts, alice, bob, ten)
 	node.now = time.Unix(int64(w.Brindle.Tip().Time)-20, 0)
-	route := audittest.Deployment.Route(protocol.Payouts)
+	route := audittest.Deployment.Leg(protocol.Payouts)
 	w.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, w.Waiting(protocol.Payouts)...)})
 	w.Ashgrove.MinePending(w.Brindle.Tip().Time - 20)
 

@@ -63,8 +63,8 @@ func (c Contract) AsDeployed(ctx context.Context, at common.Hash) (Contract, err
 
 func (c Contract) bridge() bridge.Bridge { return bridge.Bridge{RPC: c.nodes, End: c.local} }
 
-func (c Contract) route() protocol.Route {
-	return protocol.Route{Direction: c.side.Outbound(), Source: c.local, Destination: c.remote}
+func (c Contract) route() protocol.Leg {
+	return protocol.Leg{Direction: c.side.Outbound(), Source: c.local, Destination: c.remote}
 }
 
 // IsContract reports whether code belongs to a real contract, and is neither empty nor an EIP-7702 delegation.
@@ -104,7 +104,7 @@ func (c Contract) VerifyInherited(ctx context.Context, at common.Hash) error {
 }
 
 // compare builds some parts in memory, and requires the ledger to have the same code for each.
-func (c Contract) compare(ctx context.Context, at common.Hash, claimed claims, route protocol.Route, parts []bridge.Part) error {
+func (c Contract) compare(ctx context.Context, at common.Hash, claimed claims, route protocol.Leg, parts []bridge.Part) error {
 	memory, err := c.newSandbox(ctx, at, slices.AppendSeq(append(claimed.predecessors, c.local.Token), maps.Values(claimed.addresses)))
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 			layout := bridge.Layout{Deployer: deployer, Parts: settings.Parts()}
 			next.Ashgrove, next.Brindle = layout.End(next.Ashgrove), layout.End(next.Brindle)
 			for _, part := range layout.Parts {
-				w.Must(ledger.Mine(evmtest.Creation(deployer, settings.Creation(part, layout, next.Route(side.Outbound())).Input())))
+				w.Must(ledger.Mine(evmtest.Creation(deployer, settings.Creation(part, layout, next.Leg(side.Outbound())).Input())))
 			}
 			nodes := serve(t, ledger)
 			successor := At(nodes, next, side)
@@ -134,7 +134,7 @@ func TestAnAddressThatAConstructorOnlyStoresMustBeTheFiles(t *testing.T) {
 		layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts()}
 		file.Brindle = layout.End(protocol.End{ChainID: file.Brindle.ChainID})
 		for _, part := range layout.Parts {
-			route := file.Route(protocol.Payouts)
+			route := file.Leg(protocol.Payouts)
 			if part == falsified {
 				map[string]*common.Address{"Inbox": &route.Destination.Bridge, "Minter": &route.Destination.Custodian}[name][0]++
 			}

@@ -128,7 +128,8 @@ func (t target) check(ctx context.Context, configErr error) (r Report) {
 	r.checkDataDir(t.dataDir)
 	r.checkListeners(t.public, t.ops)
 
-	deployment, err := configfile.LoadDeployment(t.deployment)
+	route, err := configfile.LoadRoute(t.deployment, "")
+	deployment := route.Deployment
 	if r.fault("deployment", err, "get the file that `trestle deploy` wrote, and compare it with another operator's copy") {
 		return r
 	}

@@ -29,7 +29,7 @@ func checkContracts(t *testing.T, failFrom int64, change func(*bridge.Settings))
 			change(&settings)
 		}
 		node := &evmtest.Node{Chain: evmtest.NewChain(end.ChainID, &now)}
-		must.Do(node.Deploy(deployment.Route(side.Outbound()), admin, admin, settings))
+		must.Do(node.Deploy(deployment.Leg(side.Outbound()), admin, admin, settings))
 		url := node.Serve(t, node)
 		nodes := ethrpc.Dial(end.ChainID, evmtest.Balance(t, func(evmtest.Request) string {
 			if asked.Add(1) >= failFrom {

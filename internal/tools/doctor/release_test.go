@@ -15,7 +15,7 @@ import (
 )
 
 // checkPrevious checks an end that was created as an earlier release does. 530cbd75's file and constructors name no helpers.
-func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, falsify func(*protocol.Route)) (r Report, _ deploy.Contract, head common.Hash) {
+func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, falsify func(*protocol.Leg)) (r Report, _ deploy.Contract, head common.Hash) {
 	w, file := audittest.New(t), audittest.Deployment
 	ledger, settings := w.Source(side.Outbound()), audittest.Settings(side, [3]uint32{1, 1, 1})
 	layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: slices.DeleteFunc(settings.Parts(), func(part bridge.Part) bool { return part == bridge.DeliveryPart })}
@@ -28,7 +28,7 @@ func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, fal
 		end.Governance, end.References, end.Slot = common.Address{}, common.Address{}, common.Address{}
 	}
 	for _, part := range layout.Parts {
-		route := file.Route(side.Outbound())
+		route := file.Leg(side.Outbound())
 		if part == bridge.EndPart {
 			falsify(&route)
 		}
@@ -52,7 +52,7 @@ func TestABridgeOf47ddc915IsCheckedAgainstItsOwnCode(t *testing.T) {
 
 func checkRelease(t *testing.T, release bridge.Release) {
 	for _, side := range protocol.Sides {
-		r, contract, head := checkPrevious(t, release, side, func(*protocol.Route) {})
+		r, contract, head := checkPrevious(t, release, side, func(*protocol.Leg) {})
 		expect(t, r, Fine, string(release)+"'s code and constructor")
 		expect(t, r, Warning, "earlier release")
 		if !r.Healthy() {
@@ -62,9 +62,9 @@ func checkRelease(t *testing.T, release bridge.Release) {
 			t.Error("it would pass as a successor")
 		}
 
-		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Route) { route.Destination.ChainID += 10 })
+		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Leg) { route.Destination.ChainID += 10 })
 		expect(t, r, Fault, "the "+side.Contract()+" at")
-		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Route) { route.Destination.Custodian[0]++ })
+		r, _, _ = checkPrevious(t, release, side, func(route *protocol.Leg) { route.Destination.Custodian[0]++ })
 		expect(t, r, Fault, "what created the "+side.Contract())
 	}
 }

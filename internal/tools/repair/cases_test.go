@@ -30,7 +30,7 @@ var alice, bob, mallory = common.Address{0xa}, common.Address{0xb}, common.Addre
 
 func wantBalance(t *testing.T, w *audittest.World, on protocol.Direction, holder common.Address, want protocol.Amount) {
 	t.Helper()
-	ledger, token := w.Source(on), audittest.Deployment.Route(on).Source.Token
+	ledger, token := w.Source(on), audittest.Deployment.Leg(on).Source.Token
 	got, err := bridge.View(t.Context(), ledger, token, ledger.Tip().Hash, audittest.Dollar.PackBalanceOf(holder), audittest.Dollar.UnpackBalanceOf)
 	if err != nil || protocol.Amount(got.Uint64()) != want {
 		t.Errorf("%s has %v millionths on %s, want %s dollars (%v)", holder, got, on.Source().String(), want, err)
@@ -381,7 +381,7 @@ func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
 		w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		wrong, other := unchanged(w, protocol.Brindle), unchanged(w, protocol.Ashgrove)
-		wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+		wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Leg(protocol.Deposits).Origin()[0].Hash}, common.Big0
 		execute := func(side protocol.Side, call []byte) {
 			if statesBasis {
 				w.Must(w.Execute(side.Inbound(), call))
@@ -576,7 +576,7 @@ func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 		w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		call := unchanged(w, protocol.Brindle)
-		call.Cursors[0], call.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+		call.Cursors[0], call.Values[0] = bindings.Position{Hash: audittest.Deployment.Leg(protocol.Deposits).Origin()[0].Hash}, common.Big0
 		if isRight {
 			call.Voids, call.Values[0] = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}, big.NewInt(int64(2*ten))
 		}

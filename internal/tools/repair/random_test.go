@@ -247,7 +247,7 @@ func (p *play) drain() {
 func (p *play) surplus() map[class]int {
 	counts := map[class]int{}
 	for _, direction := range protocol.Directions {
-		end, pool := audittest.Deployment.Route(direction).Source, common.Address{}
+		end, pool := audittest.Deployment.Leg(direction).Source, common.Address{}
 		if direction == protocol.Deposits {
 			pool = end.Custodian
 		}

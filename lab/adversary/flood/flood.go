@@ -98,7 +98,7 @@ func (c Calls) Split(maxGas uint64) (parts []Calls, err error) {
 }
 
 // Input returns the contract's input for making the calls on the route's source.
-func (c Calls) Input(route protocol.Route) []byte {
+func (c Calls) Input(route protocol.Leg) []byte {
 	word := func(n int) []byte { return common.BigToHash(big.NewInt(int64(n))).Bytes() }
 	head, amount := slices.Concat(word(c.Singles), word(c.Batches)), big.NewInt(scenario.FloodAmount)
 	payments := slices.Repeat(protocol.AppendPayment(nil, scenario.Flooder, scenario.FloodAmount), c.Size*min(c.Batches, 1))

@@ -50,10 +50,11 @@ func RunCoordinator(ctx context.Context, options Options) error {
 		return err
 	}
 
+	route := svc.Route(svc.Network[0])
 	ledgers := [2]coordinator.LedgerConfig{config.Ashgrove, config.Brindle}
 	for _, direction := range protocol.Directions {
 		h := &hostile{
-			lookout: newLookout(svc, direction, [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}),
+			lookout: newLookout(route, direction, [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}),
 			key:     svc.Key, tally: counts, limits: ledgers[direction.Destination()], plot: plot, pace: options.Pace,
 			votes: map[statement]map[protocol.Signature]common.Address{}, offers: map[uint64]*offer{},
 		}
@@ -62,7 +63,7 @@ func RunCoordinator(ctx context.Context, options Options) error {
 			svc.Go(func(ctx context.Context) { h.gather(ctx, url) })
 		}
 	}
-	return svc.Run(ctx, func() error { return nil })
+	return svc.Run(ctx, nil)
 }
 
 // hostile is a hostile coordinator's work on one direction.

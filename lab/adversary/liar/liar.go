@@ -88,7 +88,7 @@ func (t *tally) save(context.Context) error {
 
 // lookout is what a liar knows of one direction: the truth, which it needs in order to stay close to it.
 type lookout struct {
-	route               protocol.Route
+	route               protocol.Leg
 	source, destination bridge.Bridge
 	news                service.Wake
 
@@ -99,8 +99,8 @@ type lookout struct {
 }
 
 // newLookout has svc watch both ledgers, and poke news whenever either has a new head.
-func newLookout(svc *daemon.Service, direction protocol.Direction, urls [2][]string) *lookout {
-	l := &lookout{route: svc.Deployment.Route(direction), news: service.NewWake()}
+func newLookout(svc *daemon.Route, direction protocol.Direction, urls [2][]string) *lookout {
+	l := &lookout{route: svc.Deployment.Leg(direction), news: service.NewWake()}
 	dial := func(side protocol.Side) bridge.Bridge {
 		var unlimited []string // An attacker does not put up with a provider's limits.
 		for _, url := range urls[side] {

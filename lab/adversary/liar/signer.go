@@ -53,19 +53,26 @@ func RunSigner(ctx context.Context, options Options) error {
 		return err
 	}
 
-	urls := [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}
-	mux := http.NewServeMux()
-	for _, direction := range protocol.Directions {
-		f := &falseFeed{
-			lookout: newLookout(svc, direction, urls),
-			key:     svc.Key, tally: counts, signatures: map[statement]protocol.Signature{},
-		}
-		f.truth.Store(&truth{})
-		svc.Loop(svc.Log, f.news, retryEvery, f.step)
-		mux.HandleFunc("GET "+protocol.FeedPath(direction), func(w http.ResponseWriter, r *http.Request) { answer(f, w, r) })
+	served, err := config.Routes.Served(svc.Network, config.Brindle)
+	if err != nil {
+		return err
 	}
-	svc.Serve(config.Listen, config.TLS, mux)
-	return svc.Run(ctx, func() error { return nil })
+	all := http.NewServeMux()
+	for _, one := range served {
+		route, mux := svc.Route(one.Route), http.NewServeMux()
+		for _, direction := range protocol.Directions {
+			f := &falseFeed{
+				lookout: newLookout(route, direction, [2][]string{config.Ashgrove.URLs, one.Table.URLs}),
+				key:     svc.Key, tally: counts, signatures: map[statement]protocol.Signature{},
+			}
+			f.truth.Store(&truth{})
+			route.Loop(route.Log, f.news, retryEvery, f.step)
+			mux.HandleFunc("GET "+protocol.FeedPath(direction), func(w http.ResponseWriter, r *http.Request) { answer(f, w, r) })
+		}
+		route.Mount(all, mux)
+	}
+	svc.Serve(config.Listen, config.TLS, all)
+	return svc.Run(ctx, nil)
 }
 
 // falseFeed is a lying signer's feed of one direction.

@@ -45,7 +45,7 @@ type chapter struct {
 	queued  []types.Log
 }
 
-func newFiction(url string, route protocol.Route) *fiction {
+func newFiction(url string, route protocol.Leg) *fiction {
 	nodes := ethrpc.Dial(route.Source.ChainID, url)
 	return &fiction{
 		direction: route.Direction, nodes: nodes, bridge: bridge.Bridge{RPC: nodes, End: route.Source},

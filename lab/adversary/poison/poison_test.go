@@ -28,7 +28,7 @@ func parameters(values ...any) (raw []json.RawMessage) {
 func TestTheFictionsLogsLanesAndBooksAgree(t *testing.T) {
 	const opening = uint64(1_000_000 * protocol.Unit)
 	alice := common.Address{0xa1}
-	route := evmtest.Deployment(alice, 1, 2).Route(protocol.Payouts)
+	route := evmtest.Deployment(alice, 1, 2).Leg(protocol.Payouts)
 	end, node := route.Source, &evmtest.Node{Chain: evmtest.NewChain(2, new(time.Now()))}
 	must.NoError(t, node.Deploy(route, alice, alice, evmtest.Settings(protocol.Brindle, alice, []common.Address{{1}, {2}, {3}})))
 	node.SetBalance(end.Token, alice, opening)

@@ -43,7 +43,7 @@ type message struct {
 }
 
 // Start poisons the node at a host:port, whose ledger is the route's source, until ctx ends.
-func Start(ctx context.Context, node string, route protocol.Route) (*Proxy, error) {
+func Start(ctx context.Context, node string, route protocol.Leg) (*Proxy, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func (d delivery) gas() uint64 { return 1_000_000 + 25_000*uint64(len(slices.Con
 
 // forger makes deliveries that follow on from an inbox's cursors, and from each other.
 type forger struct {
-	route    protocol.Route
+	route    protocol.Leg
 	status   bridge.Status
 	quorum   []keys.Key // ascending
 	self     common.Address

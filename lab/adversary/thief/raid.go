@@ -32,7 +32,7 @@ var quiet = slog.New(slog.DiscardHandler)
 // raid is the attack on one inbox.
 type raid struct {
 	*Thief
-	route         protocol.Route
+	route         protocol.Leg
 	nodes         *ethrpc.Quorum
 	inbox, source bridge.Bridge
 
@@ -55,7 +55,7 @@ type offer struct {
 }
 
 func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Quorum) *raid {
-	route := t.Deployment.Route(direction)
+	route := t.Deployment.Leg(direction)
 	return &raid{
 		Thief: t, route: route, nodes: destination, offers: map[uint64]offer{},
 		inbox:  bridge.Bridge{RPC: destination, End: route.Destination},

@@ -49,7 +49,7 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 		stolen = append(stolen, keys.InMemory(w.parties[name].stealKey()))
 	}
 	slices.SortFunc(stolen, func(a, b keys.Key) int { return a.Address().Cmp(b.Address()) })
-	thief := b.newThief(protocol.Deployment{Ashgrove: a.End, Brindle: b.End}.Route(protocol.Deposits), stolen)
+	thief := b.newThief(protocol.Deployment{Ashgrove: a.End, Brindle: b.End}.Leg(protocol.Deposits), stolen)
 	thief.step()
 	b.awaitBalance(robber, 900)
 

@@ -61,7 +61,7 @@ func TestAThiefIsPausedOnStockGeth(t *testing.T) {
 
 	began := time.Now()
 	deployment := protocol.Deployment{Ashgrove: w.ashgrove.End, Brindle: w.brindle.End}
-	thieves := []*thief{w.ashgrove.newThief(deployment.Route(protocol.Payouts), stolen), w.brindle.newThief(deployment.Route(protocol.Deposits), stolen)}
+	thieves := []*thief{w.ashgrove.newThief(deployment.Leg(protocol.Payouts), stolen), w.brindle.newThief(deployment.Leg(protocol.Deposits), stolen)}
 	w.eventually(func() (err error) {
 		for _, thief := range thieves {
 			if thief.step(); thief.stoppedAt.IsZero() {
@@ -83,14 +83,14 @@ func TestAThiefIsPausedOnStockGeth(t *testing.T) {
 // thief forges a delivery for each block of one ledger.
 type thief struct {
 	*ledger
-	route     protocol.Route
+	route     protocol.Leg
 	inbox     bridge.Bridge
 	stolen    []keys.Key
 	head      ethrpc.Header
 	stoppedAt time.Time // when it first saw the ledger paused
 }
 
-func (l *ledger) newThief(route protocol.Route, stolen []keys.Key) *thief {
+func (l *ledger) newThief(route protocol.Leg, stolen []keys.Key) *thief {
 	nodes := ethrpc.Dial(l.ChainID, "http://"+l.address)
 	l.t.Cleanup(nodes.Close)
 	return &thief{ledger: l, route: route, inbox: bridge.Bridge{RPC: nodes, End: l.End}, stolen: stolen}

@@ -150,7 +150,7 @@ func (w *world) rob(direction protocol.Direction, victims ...string) {
 		stolen = append(stolen, keys.InMemory(w.parties[name].stealKey()))
 	}
 	deployment := protocol.Deployment{Ashgrove: w.ashgrove.End, Brindle: w.brindle.End}
-	thief := [...]*ledger{w.ashgrove, w.brindle}[direction.Destination()].newThief(deployment.Route(direction), stolen)
+	thief := [...]*ledger{w.ashgrove, w.brindle}[direction.Destination()].newThief(deployment.Leg(direction), stolen)
 	w.eventually(func() error {
 		if thief.step(); thief.stoppedAt.IsZero() {
 			return fmt.Errorf("%s is not paused", thief.name)

@@ -23,7 +23,7 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Paused {
 		t.Errorf("Brindle has deposits %+v and burns %+v, and paused is %t", r.Deposits, r.Burns, r.Paused)
 	}
-	if killed := r.Faults[0].Evidence; len(killed) != 2 || killed[1]["target"] != "signer-1@cedar" {
+	if killed := r.Faults[0].Evidence; len(killed) != 1 || killed[0]["target"] != "signer-1" {
 		t.Errorf("killing signer-1 hit %v", killed)
 	}
 

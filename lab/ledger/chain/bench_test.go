@@ -94,7 +94,7 @@ func newLoad(b *testing.B, side protocol.Side) *load {
 	schedule := must.Get(scenario.Parse("users", []byte(users))).Schedule()
 	l := &load{
 		end: genesis.Deployment.End(side), upcoming: schedule.Transfers, sender: must.Get(crypto.GenerateKey()),
-		sent: map[common.Address]uint64{}, checkpoint: genesis.Deployment.Route(protocol.Deposits).Origin(),
+		sent: map[common.Address]uint64{}, checkpoint: genesis.Deployment.Leg(protocol.Deposits).Origin(),
 	}
 	parties := genesis.Parties{Admin: common.Address{1}, Guardian: common.Address{9}, Issuer: common.Address{2}, Monitor: common.Address{3}}
 	parties.Coordinators = []common.Address{crypto.PubkeyToAddress(l.sender.PublicKey)}
@@ -132,7 +132,7 @@ func (l *load) mints(n int) *types.Transaction {
 		d.AddTo(0, protocol.Entry{Kind: protocol.Deposit, Sender: t.From, Recipient: t.To, Amount: protocol.Amount(t.Amount), Detail: never})
 	}
 	l.checkpoint = d.Checkpoint
-	d.Sign(genesis.Deployment.Route(protocol.Deposits), 0, l.signers[:3]...)
+	d.Sign(genesis.Deployment.Leg(protocol.Deposits), 0, l.signers[:3]...)
 	return l.call(l.sender, 1_000_000+15_000*uint64(n), d.Calldata())
 }
 

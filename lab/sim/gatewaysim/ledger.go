@@ -136,7 +136,7 @@ func (l *ledger) delivery() []*transaction {
 	if len(entries) == 0 || status.Paused {
 		return nil
 	}
-	data := evmtest.Deliver(l.w.bridge.Deployment.Route(l.Inbound()), status.Epoch, status.Consumed(), audittest.Signers, entries...)
+	data := evmtest.Deliver(l.w.bridge.Deployment.Leg(l.Inbound()), status.Epoch, status.Consumed(), audittest.Signers, entries...)
 	return []*transaction{l.call(audittest.Admin, l.contract.End.Bridge, data)}
 }
 

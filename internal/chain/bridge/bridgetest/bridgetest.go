@@ -74,7 +74,7 @@ type FakeChain struct {
 	Sent     []*types.Transaction
 	Receipts map[common.Hash]ethrpc.Receipt
 
-	route     protocol.Route
+	route     protocol.Leg
 	canonical []*block
 	byHash    map[common.Hash]*block
 }
@@ -89,7 +89,7 @@ type block struct {
 // New returns the source ledger of a direction, with block 0 made and ample room under the caps.
 func New(direction protocol.Direction, confirmations [protocol.Lanes]uint32) *FakeChain {
 	l := &FakeChain{
-		route: Deployment.Route(direction), StateKept: 128, MintRoom: math.MaxUint64,
+		route: Deployment.Leg(direction), StateKept: 128, MintRoom: math.MaxUint64,
 		byHash: map[common.Hash]*block{}, Receipts: map[common.Hash]ethrpc.Receipt{},
 	}
 	defaults := bridge.DefaultSettings(direction.Source())
@@ -103,7 +103,7 @@ func New(direction protocol.Direction, confirmations [protocol.Lanes]uint32) *Fa
 	if defaults.OneDeliveryPerBlock {
 		l.Status.Contracts.Slot = SlotAddress
 	}
-	l.Consume(Deployment.Route(direction.Reverse()).Origin())
+	l.Consume(Deployment.Leg(direction.Reverse()).Origin())
 	for lane, origin := range l.route.Origin() {
 		l.Status.Outbox[lane] = bindings.Tally{Hash: origin.Hash, Value: new(big.Int)}
 		l.Status.LaneLimits[lane] = big.NewInt(int64(defaults.LaneLimits[lane]))

@@ -6,8 +6,6 @@ import (
 	_ "embed"
 	"math/big"
 	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/tooltest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -60,10 +59,9 @@ func New(t testing.TB, users ...common.Address) *World {
 		Brindle:  protocol.End{ChainID: 2, Bridge: minter, Token: crypto.CreateAddress(minter, 1), DeployedAt: 1},
 	}
 	for side, name := range []string{"Vault", "Minter"} {
-		route := w.Old.Route(protocol.Side(side).Outbound())
+		route := w.Old.Leg(protocol.Side(side).Outbound())
 		arguments := [][]any{{configOf(route), route.Source.Token, uint32(protocol.DefaultPayoutGas)}, {configOf(route), "Old Dollar", "oUSD"}}[side]
-		_, here, _, _ := runtime.Caller(0)
-		code := must.Get(os.ReadFile(filepath.Join(here, "../../../../../contracts/test/version1", name+".hex")))
+		code := must.Get(os.ReadFile(tooltest.InRepository("contracts/test/version1", name+".hex")))
 		input := append(common.FromHex(strings.TrimSpace(string(code))), pack(name, arguments...)[4:]...)
 		w.Must(w.Source(route.Direction).Mine(evmtest.Creation(deployers[side], input)))
 		w.sent[side] = route.Origin()
@@ -79,7 +77,7 @@ func settingsOf(side protocol.Side) bridge.Settings {
 	return audittest.Settings(side, [3]uint32{1, 1, 1})
 }
 
-func configOf(route protocol.Route) any {
+func configOf(route protocol.Leg) any {
 	s := settingsOf(route.Direction.Source())
 	var limits [protocol.Lanes]*big.Int
 	for lane, limit := range s.LaneLimits {
@@ -191,7 +189,7 @@ func (w *World) RelayOld() {
 		if len(slices.Concat(w.waiting[source][:]...)) == 0 {
 			continue
 		}
-		route := w.Old.Route(source.Outbound())
+		route := w.Old.Leg(source.Outbound())
 		route.Destination.Inbox = route.Destination.Bridge // Version 1 signed in the domain of the end.
 		epoch := w.view(source.Other(), route.Destination.Bridge, bridge.Inbox.PackEpoch()).Big().Uint64()
 		signed := bindings.IDeliveryAttestation{Signatures: evmtest.Sign(route.Digest(epoch, w.sent[source]), audittest.Signers...)}
@@ -224,7 +222,7 @@ func (w *World) Deploy() {
 	}
 	for i, end := range ends {
 		side := protocol.Side(i)
-		ledger, route := w.Source(side.Outbound()), w.Deployment.Route(side.Outbound())
+		ledger, route := w.Source(side.Outbound()), w.Deployment.Leg(side.Outbound())
 		for _, part := range layouts[side].Parts {
 			tx := evmtest.Creation(layouts[side].Deployer, settings[side].Creation(part, layouts[side], route).Input())
 			// The module joins the last block, since the indexes that earlier releases wrote for tests name the later blocks.
@@ -246,7 +244,7 @@ func (w *World) Close() {
 	w.t.Helper()
 	w.Deploy()
 	for _, side := range protocol.Sides {
-		ledger, route := w.Source(side.Outbound()), w.Deployment.Route(side.Outbound())
+		ledger, route := w.Source(side.Outbound()), w.Deployment.Leg(side.Outbound())
 		closing := version1.PackClose(route.Source.Custodian)
 		notice := bridge.Governance.PackSchedule(route.Source.Version1, closing)
 		w.Must(ledger.Mine(evmtest.Tx{From: audittest.Admin, To: w.partOf(side, bridge.Endpoint.PackGovernance()), Data: notice}))

@@ -33,7 +33,7 @@ func Run(ctx context.Context, config coordinator.Config) error {
 		}
 		source, destination := dial(direction.Source()), dial(direction.Destination())
 		driver = coordinator.NewDriver(feeds, config.Signers, coordinator.Options{
-			Route: svc.Deployment.Route(direction), Source: source, RotateSource: source.Rotate, Destination: destination, Overtaken: destination.Overtaken,
+			Route: svc.Deployment.Leg(direction), Source: source, RotateSource: source.Rotate, Destination: destination, Overtaken: destination.Overtaken,
 			Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
 			Key:    svc.Key, Limits: ledgers[direction.Destination()],
 			Standby: config.Standby, Patience: config.Patience.Duration,

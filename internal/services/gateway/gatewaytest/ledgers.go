@@ -139,7 +139,7 @@ func (l *Ledgers) delivery(to protocol.Side) []evmtest.Tx {
 	if len(entries) == 0 || status.Paused {
 		return nil
 	}
-	data := evmtest.Deliver(l.Deployment.Route(direction), status.Epoch, status.Consumed(), audittest.Signers, entries...)
+	data := evmtest.Deliver(l.Deployment.Leg(direction), status.Epoch, status.Consumed(), audittest.Signers, entries...)
 	return []evmtest.Tx{{From: audittest.Admin, To: l.Deployment.End(to).Bridge, Data: data}}
 }
 

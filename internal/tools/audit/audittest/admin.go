@@ -141,7 +141,7 @@ func (w *World) Move(sides ...protocol.Side) {
 		settings := Settings(side, status.Confirmations.Current)
 		settings.Inherited, settings.FinalityTag = status.Contracts, status.Tag()
 		for _, part := range layouts[side].Parts {
-			creation := settings.Creation(part, layouts[side], w.Deployment.Route(side.Outbound()))
+			creation := settings.Creation(part, layouts[side], w.Deployment.Leg(side.Outbound()))
 			w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(layouts[side].Deployer, creation.Input())))
 		}
 	}

@@ -23,7 +23,7 @@ func (w *World) OvertakenFeeds(user common.Address) (urls []string) {
 	w.Ashgrove.Pass(32)
 	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[:3]...))
 	for _, key := range Signers {
-		signature := must.Get(key.Sign(w.Deployment.Route(protocol.Deposits).Digest(0, reached)))
+		signature := must.Get(key.Sign(w.Deployment.Leg(protocol.Deposits).Digest(0, reached)))
 		server := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 			page := protocol.Page{State: protocol.Signing}
 			if query, _, _ := feed.ParseQuery(request.URL.Query()); query.After < reached.Total() {

@@ -38,7 +38,7 @@ func (w *World) deployFiat(users []common.Address) Fiat {
 	token, setup := contracts.USDC(FiatIssuer, 0)
 	w.Deployment.Brindle.Token = token
 	for _, side := range protocol.Sides {
-		w.Must(w.Source(side.Outbound()).Deploy(w.Deployment.Route(side.Outbound()), Admin, Admin, Settings(side, [3]uint32{1, 1, 1})))
+		w.Must(w.Source(side.Outbound()).Deploy(w.Deployment.Leg(side.Outbound()), Admin, Admin, Settings(side, [3]uint32{1, 1, 1})))
 	}
 	for _, tx := range setup {
 		w.Must(w.Brindle.Mine(tx.From(FiatIssuer)))

@@ -91,9 +91,9 @@ func (w *World) deploy(confirmations [3]uint32, tag protocol.FinalityTag, old bo
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag
-		w.Must(w.Source(direction).Deploy(Deployment.Route(direction), Admin, Admin, settings))
+		w.Must(w.Source(direction).Deploy(Deployment.Leg(direction), Admin, Admin, settings))
 		if old {
-			w.Source(direction).Age(Deployment.Route(direction))
+			w.Source(direction).Age(Deployment.Leg(direction))
 		}
 	}
 
@@ -188,7 +188,7 @@ func (w *World) Issue(data []byte) {
 // Deliver has the quorum vouch for entries, whatever they are, as the next of their lanes.
 func (w *World) Deliver(direction protocol.Direction, entries ...protocol.Entry) error {
 	status := w.Status(direction.Destination())
-	return w.Govern(direction, evmtest.Deliver(w.Deployment.Route(direction), status.Epoch, status.Consumed(), Signers, entries...))
+	return w.Govern(direction, evmtest.Deliver(w.Deployment.Leg(direction), status.Epoch, status.Consumed(), Signers, entries...))
 }
 
 // Waiting lists what honest signers would have delivered next: nothing of a lane that has left the true history.
