@@ -125,10 +125,25 @@ func TestIDsHaveOneSpelling(t *testing.T) {
 	if id, err := ParseID("payouts/2/17"); err != nil || id != (ID{Direction: protocol.Payouts, Lane: 2, Number: 17}) {
 		t.Errorf("got %v, %v", id, err)
 	}
-	for _, text := range []string{"", "deposits/0", "deposits/3/1", "deposits/-1/1", "deposits/x/1", "deposits/0/0", "deposits/0/01", "burns/0/1"} {
+	for _, text := range []string{"", "deposits/0", "deposits/3/1", "deposits/-1/1", "deposits/x/1", "deposits/0/0", "deposits/0/01", "burns/0/1", "/deposits/0/1", "a/b/deposits/0/1"} {
 		if _, err := ParseID(text); err == nil {
 			t.Errorf("%q was taken for an ID", text)
 		}
+	}
+}
+
+func TestAnIDFindsItsRoute(t *testing.T) {
+	network := protocol.Network{{Name: "brindle", IsFirst: true}, {Name: "cedar"}}
+	for text, want := range map[string]string{
+		"deposits/0/1": "brindle deposits/0/1", "brindle/deposits/0/1": "brindle deposits/0/1", "Cedar/payouts/1/2": "cedar cedar/payouts/1/2",
+	} {
+		id, _ := ParseID(text)
+		if route, id, err := id.Find(network); err != nil || route.Name+" "+id.String() != want {
+			t.Errorf("%s is %s on %q: %v", text, id, route.Name, err)
+		}
+	}
+	if _, _, err := (ID{Route: "elm"}).Find(network); err == nil || !strings.Contains(err.Error(), "brindle, cedar") {
+		t.Errorf("an unknown route: %v", err)
 	}
 }
 

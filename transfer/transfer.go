@@ -4,9 +4,6 @@ package transfer
 
 import (
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,17 +22,20 @@ const (
 	Signing    Stage = "signing"    // it is confirmed, but has too few signatures
 	Ready      Stage = "ready"      // it is signed, and waiting to be relayed
 	Held       Stage = "held"       // the two ledgers disagree about its lane, so it waits for a repair
-	Refunding  Stage = "refunding"  // Brindle skipped the deposit; Transfer.Refund shows the refund's progress
+	Refunding  Stage = "refunding"  // it is on its way back; Transfer.Refund shows the progress of a skipped deposit's refund
+	Forwarding Stage = "forwarding" // an onward burn has reached Ashgrove; Transfer.Onward shows the rest of its way
 )
 
-// The stages in which a transfer ends.
+// The stages in which a transfer ends. Minted and Released always mean that the recipient got it on this route's other ledger.
 const (
 	Minted   Stage = "minted"
 	Released Stage = "released"
-	Refunded Stage = "refunded"
-	Owed     Stage = "owed"   // the token refused the recipient, so the Escrow keeps the money as a debt
-	Voided   Stage = "voided" // a repair cancelled it or its debt; Transfer.Void says who got the money, which need not be the recipient
-	Failed   Stage = "failed" // its transaction reverted, or sent nothing after a reorg; Transfer.PaidBy says if another paid its reference
+	Repaid   Stage = "repaid"   // a filler paid the recipient the amount less its fee, and the deposit was minted to that filler
+	Arrived  Stage = "arrived"  // an onward burn was minted to its recipient on its last ledger
+	Refunded Stage = "refunded" // its sender, or its refund address, was paid on Ashgrove
+	Owed     Stage = "owed"     // the token refused the recipient, so the Escrow keeps the money as a debt
+	Voided   Stage = "voided"   // a repair cancelled it or its debt; Transfer.Void says who got the money, which need not be the recipient
+	Failed   Stage = "failed"   // its transaction reverted, or sent nothing after a reorg; Transfer.PaidBy says if another paid its reference
 )
 
 // Reason is what a transfer is waiting for.
@@ -53,6 +53,9 @@ const (
 	ForBacking  Reason = "backing"   // a refill, because the Escrow holds too little to pay it
 	ForWindDown Reason = "wind_down" // the admin to share a loss, and resume the destination for exits
 	ForRepair   Reason = "repair"    // the destination has taken entries that the source does not have
+	ForForward  Reason = "forward"   // a coordinator, or anyone, to have the Forwarder send it on
+	ForReturn   Reason = "return"    // a coordinator, or anyone, to have the Forwarder pay its refund address
+	ForRoute    Reason = "route"     // news of the second route, which this reader does not serve or cannot read now
 )
 
 // SkipCause is why Brindle did not mint a deposit.
@@ -63,43 +66,6 @@ const (
 	RecipientRefused SkipCause = "refused"
 	DeadlinePassed   SkipCause = "expired" // In a wind-down, every deposit counts as expired.
 )
-
-// ID names a transfer, in text as "deposits/0/17". A reorg can give the number to another transfer, so use
-// the transaction's hash until the transfer is past Confirming.
-type ID struct {
-	Direction protocol.Direction
-	Lane      int
-	Number    uint64
-}
-
-// ParseID reads the form that String writes.
-func ParseID(text string) (id ID, err error) {
-	if parts := strings.Split(text, "/"); len(parts) == 3 {
-		id.Direction = protocol.Direction(parts[0])
-		id.Lane, _ = strconv.Atoi(parts[1])
-		id.Number, _ = strconv.ParseUint(parts[2], 10, 64)
-	}
-	if !id.Valid() || id.String() != text {
-		return ID{}, fmt.Errorf("%q is not a transfer's ID, such as deposits/0/17 or payouts/2/1", text)
-	}
-	return id, nil
-}
-
-// Valid reports whether a transfer could have this ID.
-func (id ID) Valid() bool {
-	return slices.Contains(protocol.Directions[:], id.Direction) && id.Lane >= 0 && id.Lane < protocol.Lanes && id.Number > 0
-}
-
-func (id ID) String() string { return fmt.Sprintf("%s/%d/%d", id.Direction, id.Lane, id.Number) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseID(string(text))
-	return err
-}
 
 // Progress is a count toward a goal. Have never exceeds Need.
 type Progress struct {
@@ -133,6 +99,7 @@ func NewTx(hash common.Hash, block, height, required uint64) Tx {
 type Transfer struct {
 	Stage     Stage              `json:"stage"`
 	Reason    Reason             `json:"reason,omitempty"` // empty once it has ended
+	Route     string             `json:"route,omitempty"`  // the name of its route, or of an onward burn's first route
 	Direction protocol.Direction `json:"direction"`
 	ID        ID                 `json:"id,omitzero"`
 	// Version1 means that it went through the bridge that this one took over. This bridge gives its ID to another transfer.
@@ -145,6 +112,17 @@ type Transfer struct {
 	Ref       common.Hash     `json:"ref,omitzero"`
 	Numbered  Numbered        `json:"numbered,omitzero"` // Ref in parts, unless it is a text's hash
 	Deadline  time.Time       `json:"deadline,omitzero"` // a deposit delivered after this is refunded
+
+	// OrderFee is what a signed order's owner paid for having it submitted, on top of Amount.
+	OrderFee *OrderFee `json:"order_fee,omitempty"`
+	// Offer is set if it is a fast deposit, and Fill once a filler has paid its recipient.
+	Offer *Offer `json:"offer,omitempty"`
+	Fill  *Fill  `json:"fill,omitempty"`
+	// Onward is set if it is an onward burn. To then names its last ledger, unless the reader knows no route to that one.
+	Onward *Onward `json:"onward,omitempty"`
+	To     string  `json:"to,omitempty"`
+	// RefundTo gets the dollars on Ashgrove if an onward burn or an onward deposit goes no further.
+	RefundTo common.Address `json:"refund_to,omitzero"`
 
 	Source     Tx       `json:"source"`
 	Signatures Progress `json:"signatures,omitzero"`
@@ -170,6 +148,12 @@ type Transfer struct {
 	AsOf AsOf `json:"as_of,omitzero"`
 
 	isFateRecent bool
+}
+
+// OrderFee is a fee in the token, which went from an order's owner to Recipient in the transaction that sent the transfer.
+type OrderFee struct {
+	Amount    protocol.Amount `json:"amount"`
+	Recipient common.Address  `json:"recipient"`
 }
 
 // Fate is what has become of a debt, at face value. The three add up to its amount.
@@ -208,106 +192,49 @@ func (t Transfer) Final() bool {
 		return false
 	case last.Stage == Voided: // The repair decides, and not the delivery that later passes over the entry.
 		return last.Repair.Confirmations.Reached()
+	case t.Onward != nil && !t.Onward.isFinal():
+		return false
 	}
 	return last.Destination == nil || last.Destination.Confirmations.Reached()
 }
 
-// Leg returns the refund if there is one, and otherwise the transfer itself.
+// Credit returns what the recipient was given and in which transaction, which for an onward burn is one of its last ledger.
+// A fill counts, whatever becomes of its deposit. There is no transaction until the recipient can spend the money, or if the
+// transfer is Voided: see Void.
+func (t Transfer) Credit() (protocol.Amount, *Tx) {
+	switch {
+	case t.Fill != nil:
+		return t.Fill.Received, &t.Fill.Tx
+	case t.Stage == Arrived:
+		return t.Onward.Deposit.Credit()
+	case t.Stage == Released && t.PaidOut != nil:
+		return *t.PaidOut, t.Destination
+	case t.Stage == Minted || t.Stage == Released:
+		return t.Amount, t.Destination
+	}
+	return 0, nil
+}
+
+// Spendable reports that the recipient has the money. A reorg can undo that until the transaction of Credit has its confirmations.
+func (t Transfer) Spendable() bool {
+	_, tx := t.Credit()
+	return tx != nil
+}
+
+// SetRoute names the route in the transfer and in its refund.
+func (t *Transfer) SetRoute(route protocol.Route) {
+	if t.Route = route.Name; t.ID.Valid() {
+		t.ID = t.ID.On(route)
+	}
+	if t.Refund != nil {
+		t.Refund.SetRoute(route)
+	}
+}
+
+// Leg returns the refund if there is one, and otherwise the transfer itself. It stays on the transfer's route.
 func (t Transfer) Leg() Transfer {
 	if t.Refund != nil {
 		return *t.Refund
 	}
 	return t
-}
-
-// retryAdvice stands where a reader might expect to be told that the order is unpaid, which no block can show.
-const retryAdvice = "Another transaction may carry the same order, so retry only with the same reference."
-
-// reorgClaim is all that logs can show. The transaction may be in a block again, and have reverted there.
-const reorgClaim = "A reorg replaced the transaction's block on %s, and it has sent no transfer in the blocks read so far. "
-
-// failureClaim also covers a call through a contract that returns after a reorg, and succeeds without its transfer.
-const failureClaim = "The transaction reverted or sent no transfer in its block on %s. "
-
-// Explain says in a sentence or two where the money is, and what comes next. The deployment names the ledgers.
-func (t Transfer) Explain(d protocol.Deployment) string {
-	source, destination := d.Name(t.Direction.Source()), d.Name(t.Direction.Destination())
-	switch {
-	case t.Refund != nil && t.Skipped == DeadlinePassed:
-		return "Its deadline passed or the bridge began to wind down, so the deposit goes back to its sender. " + t.Refund.Explain(d)
-	case t.Refund != nil:
-		return destination + " refused the recipient, so the deposit goes back to its sender. " + t.Refund.Explain(d)
-	case t.PaidBy != (common.Hash{}) && t.Stage == Reorged:
-		return fmt.Sprintf(reorgClaim+"Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
-	case t.PaidBy != (common.Hash{}):
-		return fmt.Sprintf(failureClaim+"Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
-	}
-	switch t.Stage {
-	case Pending:
-		return fmt.Sprintf("The transaction is waiting for a block on %s.", source)
-	case Reorged:
-		return fmt.Sprintf(reorgClaim+retryAdvice, source)
-	case Failed:
-		return fmt.Sprintf(failureClaim+retryAdvice, source)
-	case Minted:
-		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
-	case Released:
-		if t.PaidOut != nil {
-			return fmt.Sprintf("The bridge is winding down, so %s was paid to %s on %s, for a claim of %s.", *t.PaidOut, t.Recipient, destination, t.Amount)
-		}
-		return fmt.Sprintf("%s was paid to %s on %s.", t.Amount, t.Recipient, destination)
-	case Owed:
-		kept := "whatever is unpaid"
-		if t.Debt.Owed > 0 {
-			kept = t.Debt.Owed.String()
-		}
-		return fmt.Sprintf("The dollar refused to pay %s, so the Escrow keeps %s for it. "+
-			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, kept)
-	case Voided:
-		return t.explainVoid()
-	}
-	switch t.Reason {
-	case ForDepth:
-		return fmt.Sprintf("It has %s confirmations on %s.", t.Source.Confirmations, source)
-	case ForQuorum:
-		return fmt.Sprintf("It is final on %s, and has %s signatures.", source, t.Signatures)
-	case ForCap:
-		return fmt.Sprintf("It is signed, but %s's caps are spent. The Escrow holds the money, and it goes on as they refill.", destination)
-	case ForPause:
-		return fmt.Sprintf("The bridge is paused on %s. The Escrow holds the money, and it goes on once the admin resumes.", destination)
-	case ForToken:
-		if t.Direction == protocol.Deposits {
-			return fmt.Sprintf("The issuer of the token on %s has stopped the bridge from minting, or allows it too little. "+
-				"The Escrow holds the money. It is minted once the issuer allows, or refunded if its deadline passes first.", destination)
-		}
-		return fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying. It goes on once the issuer allows.", destination)
-	case ForBacking:
-		return "The Escrow holds too little to pay it. It goes on once the loss is made good or shared."
-	case ForWindDown:
-		return "The bridge is winding down. Once the admin has shared the loss, burns are paid and deposits refunded, all at one ratio."
-	case ForRepair:
-		return fmt.Sprintf("%s has taken transfers that %s does not show, and this one may be among them. "+
-			"It is held until the ledgers agree or the admin repairs the bridge.", destination, source)
-	default:
-		return fmt.Sprintf("It has %s signatures, and awaits delivery to %s, which anyone may do.", t.Signatures, destination)
-	}
-}
-
-func (t Transfer) explainVoid() string {
-	const because = "A repair of the bridge voided it, because "
-	if t.Debt.Struck > 0 {
-		return fmt.Sprintf("It became a debt to %s, of which %s was paid, and a repair of the bridge struck %s. "+
-			"Another delivery may have paid it, so check the recipient's token transfers.", t.Recipient, t.Debt.Paid, t.Debt.Struck)
-	}
-	switch t.Void.Outcome {
-	case VoidPaid:
-		return fmt.Sprintf(because+"%s had already been paid to %s.", t.Amount, t.Recipient)
-	case VoidRefunded:
-		return fmt.Sprintf(because+"it had already been turned back. The recipient got nothing, and %s goes back to %s.", t.Amount, t.Sender)
-	case VoidOwed:
-		return fmt.Sprintf(because+"the Escrow had already recorded %s as a debt to %s.", t.Amount, t.Recipient)
-	default:
-		return "A repair of the bridge voided it. It may have been paid or refunded already, or have refunded a forgery, or the repair was wrong. " +
-			"Check the recipient's token transfers before treating it as paid."
-	}
 }
