@@ -29,6 +29,21 @@ func OnlyRoute(d Deployment) Route {
 // Ledger returns the name of one of the route's ledgers.
 func (r Route) Ledger(side Side) string { return [...]string{r.Home, r.Name}[side] }
 
+// messageWord is a word of a message. A flag, a file's key and a URL are each one word.
+var messageWord = regexp.MustCompile(`[^\s(]+`)
+
+// Named returns a message with the route's own names in place of the words "ashgrove" and "brindle".
+func (r Route) Named(message string) string {
+	return messageWord.ReplaceAllStringFunc(message, func(found string) string {
+		for _, side := range Sides {
+			if rest, is := strings.CutPrefix(found, side.String()); is && strings.Trim(strings.TrimPrefix(rest, "'s"), ".,:;)") == "" {
+				return r.Ledger(side) + rest
+			}
+		}
+		return found
+	})
+}
+
 // Prefix is the path under which a signer or an API serves the route. They serve the first route without it too.
 func (r Route) Prefix() string { return "/routes/" + r.Name }
 

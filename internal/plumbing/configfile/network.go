@@ -97,6 +97,14 @@ func DefaultRoutes[T Table](path string, defaults T) Routes[T] {
 	return routes
 }
 
+// Resolve is the function Resolve for the paths in each table.
+func (r Routes[T]) Resolve(path string, files func(*T) []*string) {
+	for name, table := range r {
+		Resolve(path, files(&table)...)
+		r[name] = table
+	}
+}
+
 // Check validates each table, by its key in the file. A file without a [route.NAME] needs its [brindle].
 func (r Routes[T]) Check(brindle T, check func(key string, table T) error) (err error) {
 	if brindle.IsSet() || len(r) == 0 {
