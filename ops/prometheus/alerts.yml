@@ -240,11 +240,11 @@ groups:
           summary: "No replica of the gateway holds the lease, so no payment is sent."
           runbook: docs/runbooks/alerts.md#gatewayhasnoleader
       - alert: GatewayQueueStuck
-        expr: max by (route) (trestle_gateway_oldest_queued_seconds) > 60
+        expr: max by (route, queue) (trestle_gateway_oldest_queued_seconds) > 60
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The gateway's queue of {{ $labels.route }} has waited over a minute; /v1/account says why."
+          summary: "The gateway's queue of {{ $labels.queue }} has waited over a minute; /v1/account says why."
           runbook: docs/runbooks/alerts.md#gatewayqueuestuck
       - alert: GatewayCannotSend
         expr: max by (ledger) (trestle_gateway_treasury_stalled) == 1
@@ -261,12 +261,12 @@ groups:
           runbook: docs/runbooks/alerts.md#gatewaypaymentsindoubt
       - alert: GatewayPaymentsWaiting
         expr: >-
-          max by (route) (trestle_gateway_deferred + trestle_gateway_sending) > 0
-          unless sum by (route) (rate(trestle_gateway_changes_total{status=~"sent|delivered"}[5m])) > 0
+          max by (route, queue) (trestle_gateway_deferred + trestle_gateway_sending) > 0
+          unless sum by (route, queue) (rate(trestle_gateway_changes_total{status=~"sent|delivered"}[5m])) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The gateway has {{ $labels.route }} to send, and none has reached a block for ten minutes."
+          summary: "The gateway has {{ $labels.queue }} to send, and none has reached a block for ten minutes."
           runbook: docs/runbooks/alerts.md#gatewaypaymentswaiting
       - alert: GatewayFloatLow
         expr: trestle_gateway_balance_dollars{account="treasury",ledger="brindle"} < ignoring (account, ledger) trestle_gateway_float_dollars / 4

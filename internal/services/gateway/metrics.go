@@ -25,14 +25,14 @@ func (r *Replica) exportBacklog(server *intake.Server) {
 	gauge("trestle_gateway_needs_recovery", "1 while the database lacks batches that a ledger has run.",
 		func() float64 { return service.Indicator(server.Backlog().Stale != "") })
 	gauge("trestle_gateway_float_dollars", "The float that is configured.", func() float64 { return dollars(r.config.Float) })
-	for _, route := range store.Routes {
-		metrics := daemon.Labelled(r.Metrics, "route", route.String())
-		queue := func() store.RouteBacklog { return server.Backlog().Routes[route] }
-		metrics.GaugeFunc("trestle_gateway_queued", "Payments that are in no batch yet.", func() float64 { return float64(queue().Queued) })
-		metrics.GaugeFunc("trestle_gateway_deferred", "Queued payments that wait for a reason of their own.", func() float64 { return float64(queue().Deferred) })
-		metrics.GaugeFunc("trestle_gateway_sending", "Payments that are in a batch, and in no block.", func() float64 { return float64(queue().Sending) })
+	for _, queue := range store.Queues {
+		metrics := daemon.Labelled(r.Metrics, "queue", queue.String())
+		backlog := func() store.QueueBacklog { return server.Backlog().Queues[queue] }
+		metrics.GaugeFunc("trestle_gateway_queued", "Payments that are in no batch yet.", func() float64 { return float64(backlog().Queued) })
+		metrics.GaugeFunc("trestle_gateway_deferred", "Queued payments that wait for a reason of their own.", func() float64 { return float64(backlog().Deferred) })
+		metrics.GaugeFunc("trestle_gateway_sending", "Payments that are in a batch, and in no block.", func() float64 { return float64(backlog().Sending) })
 		metrics.GaugeFunc("trestle_gateway_oldest_queued_seconds", "The age of the first payment in the queue that is not deferred.", func() float64 {
-			if oldest := queue().Oldest; !oldest.IsZero() {
+			if oldest := backlog().Oldest; !oldest.IsZero() {
 				return time.Since(oldest).Seconds()
 			}
 			return 0

@@ -17,7 +17,7 @@ const stuckAfter = 20 * time.Second
 type progress struct{ ledAt, sentAt, stalledAt time.Time }
 
 func (p *progress) check(backlog *store.Backlog, now time.Time) error {
-	stalled := slices.IndexFunc(backlog.Routes[:], func(queue store.RouteBacklog) bool { return queue.Waiting.Code == treasury.CannotSend })
+	stalled := slices.IndexFunc(backlog.Queues[:], func(queue store.QueueBacklog) bool { return queue.Waiting.Code == treasury.CannotSend })
 	if backlog.Leader != "" || p.ledAt.IsZero() {
 		p.ledAt = now
 	}
@@ -31,7 +31,7 @@ func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 	case backlog.LacksOldKeys:
 		return store.ErrOldKeysUnread
 	case stalled >= 0 && now.Sub(p.sentAt) > stuckAfter:
-		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
+		return fmt.Errorf("the queue of %s stands still: %s", store.Queues[stalled], backlog.Queues[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:
 		return errors.New("no replica leads; the database may take no writes")
 	case backlog.IsUnwitnessed:

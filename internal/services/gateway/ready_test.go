@@ -11,7 +11,7 @@ import (
 
 func TestAGatewayThatCannotSendIsNotReady(t *testing.T) {
 	stalled, now := store.Backlog{Leader: "one"}, time.Now()
-	stalled.Routes[store.Deposits].Waiting.Code = treasury.CannotSend
+	stalled.Queues[store.Deposits].Waiting.Code = treasury.CannotSend
 	for name, backlog := range map[string]*store.Backlog{
 		"stalled": &stalled, "leaderless": {},
 	} {

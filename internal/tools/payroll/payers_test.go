@@ -173,7 +173,7 @@ func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
 		o.elsewhere(o.Options, func() { o.pay(row) })
 		folder, request := o.t.TempDir(), requestOf(protocol.Deposits, &Row{Recipient: common.HexToAddress(ana), Amount: 5 * dollar, Reference: "a"})
 		db, key := o.OpenStore(o.t, folder), keyOf(protocol.Deposits, &Row{Recipient: request.Recipient, Amount: request.Amount, Reference: "a"})+"0"
-		must.Get(db.Accept(o.ctx, []store.Submission{{Payment: store.Payment{Key: key, Route: store.Deposits, Request: request}}}))
+		must.Get(db.Accept(o.ctx, []store.Submission{{Payment: store.Payment{Key: key, Queue: store.Deposits, Request: request}}}))
 		message := fmt.Sprintf("%s has sent the same payment in transaction %s, which may not be final. "+
 			"To learn whether the row is paid, run the payroll again with --earlier-payer %[1]s", clerk.Address(), common.Hash{1})
 		verdict := store.Verdict{Seq: 1, Reason: payments.Reason{Code: "paid_elsewhere", Message: message}}

@@ -17,7 +17,7 @@ const doubtFor = 10 * time.Second
 // only after a trial plan, which fails on a chain that the database does not know, and must find any own reference of the payment unused.
 //
 // SECURITY: a database that has lost data would otherwise report as failed what it has paid.
-func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts []store.Verdict) (made []store.Batch, _ []store.Verdict, _ error) {
+func (q *sealer) spareMade(ctx context.Context, queued []store.Payment, verdicts []store.Verdict) (made []store.Batch, _ []store.Verdict, _ error) {
 	denials := map[int64]store.Verdict{}
 	for _, v := range verdicts {
 		if v.Until.IsZero() {
@@ -33,7 +33,7 @@ func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts 
 	if len(doubted) == 0 {
 		return nil, verdicts, nil
 	}
-	trial, err := q.carriers[q.route].Plan(ctx, q.route, doubted)
+	trial, err := q.carriers[q.queue].Plan(ctx, q.queue, doubted)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,7 +68,7 @@ func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts 
 }
 
 // adoptPaid seals those of some orders that the ledger has paid already, if the database may have lost that. It reports whether there were any.
-func (q *queue) adoptPaid(ctx, term context.Context, unasked []store.Payment) (bool, error) {
+func (q *sealer) adoptPaid(ctx, term context.Context, unasked []store.Payment) (bool, error) {
 	if len(unasked) == 0 || unasked[0].Request.Order == nil || !q.term.FollowsRecovery() {
 		return false, nil
 	}
@@ -76,7 +76,7 @@ func (q *queue) adoptPaid(ctx, term context.Context, unasked []store.Payment) (b
 	for i := range withheld {
 		withheld[i].Deferral.Code = store.Denied // SECURITY: they are not screened, so the carrier must only look for their ends.
 	}
-	trial, err := q.carriers[q.route].Plan(ctx, q.route, withheld)
+	trial, err := q.carriers[q.queue].Plan(ctx, q.queue, withheld)
 	made := slices.DeleteFunc(trial.Batches, func(b store.Batch) bool { return !b.IsCarried })
 	if err != nil {
 		return false, errors.Join(err, q.setWaiting(ctx, forNodes))

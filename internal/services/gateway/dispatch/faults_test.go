@@ -41,7 +41,7 @@ func TestEveryPaymentIsPaidOnceThroughFaults(t *testing.T) {
 	}
 }
 
-// storm makes payments of every route, each to a recipient of its own, while replicas and ledgers fail.
+// storm makes payments of every queue, each to a recipient of its own, while replicas and ledgers fail.
 type storm struct {
 	*world
 	random          *rand.Rand

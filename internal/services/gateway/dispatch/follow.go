@@ -29,14 +29,14 @@ const (
 	errands
 )
 
-// visitors is how many batches of one route are in memory at once. Each errand has its own, so a slow visit holds up none of another kind.
+// visitors is how many batches of one queue are in memory at once. Each errand has its own, so a slow visit holds up none of another kind.
 // A visit takes up to ten round trips in turn, so these must cover 20 visits a second to nodes that are far away.
 var visitors = [errands]int{toFindInBlock: 8, toCatchUp: 16, toReview: 8}
 
-// follower decides which open batch of one route to visit next. Between visits it keeps about 600 bytes for a batch, and nothing for a member.
+// follower decides which open batch of one queue to visit next. Between visits it keeps about 600 bytes for a batch, and nothing for a member.
 type follower struct {
 	*leader
-	route store.Route
+	queue store.Queue
 
 	mu         sync.Mutex
 	open       []*followed // roughly oldest first
@@ -78,8 +78,8 @@ func (f *follower) add(b *followed) {
 }
 
 func (f *follower) export() {
-	f.metrics.inFlight.WithLabelValues(f.route.String()).Set(float64(f.flying))
-	f.metrics.open.WithLabelValues(f.route.String()).Set(float64(len(f.open)))
+	f.metrics.inFlight.WithLabelValues(f.queue.String()).Set(float64(f.flying))
+	f.metrics.open.WithLabelValues(f.queue.String()).Set(float64(len(f.open)))
 }
 
 // inFlight counts the batches that are waiting for a block.
@@ -121,7 +121,7 @@ func (f *follower) noteCarried(b *followed, hasLeavers bool) {
 // run visits batches until ctx ends.
 func (f *follower) run(ctx context.Context) {
 	again := service.NewWake()
-	service.Loop(ctx, f.options.Log.With("task", "follow", "route", f.route.String()), again, reviewEvery, func(ctx context.Context) (failure error) {
+	service.Loop(ctx, f.options.Log.With("task", "follow", "queue", f.queue.String()), again, reviewEvery, func(ctx context.Context) (failure error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		var doubtful *followed // that which has waited longest
@@ -177,7 +177,7 @@ func (f *follower) begin(ctx context.Context, b *followed, why errand, again ser
 		defer cancel()
 		final := f.tracker.Final()
 		found, err := f.visit(step, b.number, last)
-		if found.isDropped && f.carriers[f.route] != nil {
+		if found.isDropped && f.carriers[f.queue] != nil {
 			f.carryAgain(ctx, b.number)
 		}
 		found.final = final

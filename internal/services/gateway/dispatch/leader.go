@@ -25,8 +25,8 @@ type leader struct {
 	term      *store.Term
 	end       context.CancelCauseFunc
 	tasks     sync.WaitGroup
-	carriers  [len(store.Routes)]Carrier
-	followers [len(store.Routes)]*follower
+	carriers  [len(store.Queues)]Carrier
+	followers [len(store.Queues)]*follower
 	// inheriting counts the carriers whose inherited batches are not all followed yet.
 	inheriting atomic.Int64
 	doubts     int64 // as recheck last counted them
@@ -44,8 +44,8 @@ type carried struct {
 
 func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *leader {
 	l := &leader{Dispatcher: d, term: term, end: end}
-	for _, route := range store.Routes {
-		l.followers[route] = &follower{leader: l, route: route}
+	for _, queue := range store.Queues {
+		l.followers[queue] = &follower{leader: l, queue: queue}
 	}
 	return l
 }
@@ -57,8 +57,8 @@ func (l *leader) start(ctx context.Context) error {
 		return err
 	}
 	for _, carrier := range carriers {
-		for _, route := range carrier.Routes() {
-			l.carriers[route] = carrier
+		for _, queue := range carrier.Queues() {
+			l.carriers[queue] = carrier
 		}
 		if releaser, releases := carrier.(Releaser); releases {
 			releaser.OnUnpaid(func(number int64, unpaid []int64) { l.note(carried{number, unpaid, l.term.Release}) })
@@ -88,7 +88,7 @@ func (l *leader) start(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return
 			}
-			if witness, is := carrier.(Witness); is && carrier.Routes()[0].Source() == store.Witness {
+			if witness, is := carrier.(Witness); is && carrier.Queues()[0].Source() == store.Witness {
 				l.tasks.Go(func() { l.keepWitnessed(ctx, witness) })
 			}
 			l.sealFor(ctx, carrier)
@@ -105,7 +105,7 @@ func (l *leader) start(ctx context.Context) error {
 	return nil
 }
 
-func isDepositor(c Carrier) bool { return c.Routes()[0].Source() == protocol.Ashgrove }
+func isDepositor(c Carrier) bool { return c.Queues()[0].Source() == protocol.Ashgrove }
 
 // takeOver takes one carrier's inherited batches.
 func (l *leader) takeOver(ctx context.Context, numbers []int64) error {
@@ -143,9 +143,9 @@ func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
 		}
 		for _, head := range page {
 			if after = head.Number; head.IsCarried {
-				l.followers[head.Route].add(&followed{number: head.Number})
+				l.followers[head.Queue].add(&followed{number: head.Number})
 			} else {
-				uncarried[l.carriers[head.Route]] = append(uncarried[l.carriers[head.Route]], head.Number)
+				uncarried[l.carriers[head.Queue]] = append(uncarried[l.carriers[head.Queue]], head.Number)
 			}
 		}
 		if len(page) < headsPerPage {
@@ -160,12 +160,12 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 	for _, batch := range batches {
 		b := &followed{number: batch.Number, findings: findings{isInFlight: isInFlight(batch)}}
 		if slices.ContainsFunc(batch.Members, isExpected) {
-			b.watch, b.isStale = l.tracker.NextBlock(batch.Route.Source()), areInherited || batch.IsCarried
+			b.watch, b.isStale = l.tracker.NextBlock(batch.Queue.Source()), areInherited || batch.IsCarried
 		}
 		if !areInherited {
 			b.final = l.tracker.Final() // Nothing has been signed for it.
 		}
-		l.followers[batch.Route].add(b)
+		l.followers[batch.Queue].add(b)
 		if !batch.IsCarried {
 			l.carry(ctx, batch)
 		}
@@ -173,10 +173,10 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 }
 
 func (l *leader) carry(ctx context.Context, batch store.Batch) {
-	number, route := batch.Number, batch.Route
+	number, queue := batch.Number, batch.Queue
 	save := func(ctx context.Context, number int64, unpaid []int64) error {
-		if len(unpaid) > 0 && route < store.SponsoredDeposits {
-			asOf, err := l.options.Client.FinalAsOf(ctx, route.Source())
+		if len(unpaid) > 0 && queue < store.SponsoredDeposits {
+			asOf, err := l.options.Client.FinalAsOf(ctx, queue.Source())
 			if err == nil {
 				err = l.term.NoteReturns(ctx, number, unpaid, asOf)
 			}
@@ -186,7 +186,7 @@ func (l *leader) carry(ctx context.Context, batch store.Batch) {
 		}
 		return l.term.Carried(ctx, number, unpaid)
 	}
-	l.carriers[route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) })
+	l.carriers[queue].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) })
 }
 
 // carryAgain gives a batch of orders back to its carrier, which alone sends them, or finds that they have expired or were delivered.

@@ -30,15 +30,15 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		leader:            gauge("trestle_gateway_leader", "1 if this replica has the lease.").WithLabelValues(),
 		terms:             counter("trestle_gateway_terms_total", "Times that this replica has taken the lease.").WithLabelValues(),
 		screeningFailures: counter("trestle_gateway_screening_failures_total", "Calls of the screening hook without a valid answer.").WithLabelValues(),
-		batches:           counter("trestle_gateway_batches_total", "Batches sealed.", "route"),
-		changes:           counter("trestle_gateway_changes_total", "Changes that the leader made to payments, by their new status.", "route", "status"),
-		visits:            counter("trestle_gateway_visits_total", "Times that a batch was compared with the ledgers.", "route"),
-		open:              gauge("trestle_gateway_open_batches", "Batches with a payment that has not ended.", "route"),
-		inFlight:          gauge("trestle_gateway_batches_in_flight", "Batches that are sealed and in no block.", "route"),
+		batches:           counter("trestle_gateway_batches_total", "Batches sealed.", "queue"),
+		changes:           counter("trestle_gateway_changes_total", "Changes that the leader made to payments, by their new status.", "queue", "status"),
+		visits:            counter("trestle_gateway_visits_total", "Times that a batch was compared with the ledgers.", "queue"),
+		open:              gauge("trestle_gateway_open_batches", "Batches with a payment that has not ended.", "queue"),
+		inFlight:          gauge("trestle_gateway_batches_in_flight", "Batches that are sealed and in no block.", "queue"),
 		doubts:            gauge("trestle_gateway_payments_in_doubt", "Payments that wait for an operator to settle them."),
 		sealing: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "trestle_gateway_sealing_seconds", Help: "Time to read, screen, judge and seal the front of a queue.",
-		}, []string{"route"}),
+		}, []string{"queue"}),
 	}
 }
 
@@ -49,9 +49,9 @@ func (m metrics) clear() {
 	m.doubts.Reset()
 }
 
-func (m metrics) noteSealed(route store.Route, plan Plan, took time.Duration) {
-	m.sealing.WithLabelValues(route.String()).Observe(took.Seconds())
-	m.batches.WithLabelValues(route.String()).Add(float64(len(plan.Batches)))
+func (m metrics) noteSealed(queue store.Queue, plan Plan, took time.Duration) {
+	m.sealing.WithLabelValues(queue.String()).Observe(took.Seconds())
+	m.batches.WithLabelValues(queue.String()).Add(float64(len(plan.Batches)))
 	counts := map[payments.Status]int{}
 	for _, batch := range plan.Batches {
 		counts[payments.Sending] += len(batch.Members)
@@ -63,19 +63,19 @@ func (m metrics) noteSealed(route store.Route, plan Plan, took time.Duration) {
 			counts[payments.Queued]++
 		}
 	}
-	m.count(route, counts)
+	m.count(queue, counts)
 }
 
-func (m metrics) noteChanges(route store.Route, changes map[int64]payments.Progress) {
+func (m metrics) noteChanges(queue store.Queue, changes map[int64]payments.Progress) {
 	counts := map[payments.Status]int{}
 	for _, progress := range changes {
 		counts[progress.Status]++
 	}
-	m.count(route, counts)
+	m.count(queue, counts)
 }
 
-func (m metrics) count(route store.Route, counts map[payments.Status]int) {
+func (m metrics) count(queue store.Queue, counts map[payments.Status]int) {
 	for status, count := range counts {
-		m.changes.WithLabelValues(route.String(), string(status)).Add(float64(count))
+		m.changes.WithLabelValues(queue.String(), string(status)).Add(float64(count))
 	}
 }

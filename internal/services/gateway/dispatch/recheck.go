@@ -122,7 +122,7 @@ func Look(ctx context.Context, tracker *client.Tracker, batch store.Batch) ([]pa
 	batch.After = 0 // A deep reorg can move a batch to before the block at which it was planned.
 	tracked, least := trackedOf(batch, batch.Members, nil)
 	shown := make([]payments.Progress, len(tracked))
-	_, err := tracker.Track(ctx, batch.Route.Source(), least, tracked, nil, func(i int, t *transfer.Transfer) { shown[i] = progressOf(t) })
+	_, err := tracker.Track(ctx, batch.Queue.Source(), least, tracked, nil, func(i int, t *transfer.Transfer) { shown[i] = progressOf(t) })
 	return shown, err
 }
 

@@ -32,7 +32,7 @@ var forDeadline = payments.Reason{Code: store.OrderExpired, Message: "Its valid_
 // Screener makes one request to the company's hook.
 type Screener func(context.Context, []payments.Candidate) ([]payments.Decision, error)
 
-// approvals has the time at which each of a route's payments was allowed, by Seq.
+// approvals has the time at which each of a queue's payments was allowed, by Seq.
 type approvals map[int64]time.Time
 
 // screen is the screening of one queue. It asks the hook in rounds, beside the goroutine that seals.
@@ -239,7 +239,7 @@ func screened(code, message, fallback string) payments.Reason {
 func candidateOf(p store.Payment) payments.Candidate {
 	r := p.Request
 	c := payments.Candidate{
-		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.Source().Outbound(), Speed: cmp.Or(r.Speed, payments.Standard),
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Source().Outbound(), Speed: cmp.Or(r.Speed, payments.Standard),
 		Recipient: r.Recipient, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
 	}
 	if r.Order != nil {

@@ -32,36 +32,36 @@ var (
 
 // sealFor seals the queues of one carrier, until ctx ends.
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
-	var queues []*queue
-	for _, route := range carrier.Routes() {
+	var sealers []*sealer
+	for _, queue := range carrier.Queues() {
 		allowed, alone := approvals{}, newSuspects(l.options.Screen, &l.sample, &l.tasks)
-		fresh, deferred := l.newQueue(route, allowed, alone), l.newQueue(route, allowed, alone)
-		deferred.fresh, queues = fresh, append(queues, fresh, deferred)
+		fresh, deferred := l.newSealer(queue, allowed, alone), l.newSealer(queue, allowed, alone)
+		deferred.fresh, sealers = fresh, append(sealers, fresh, deferred)
 	}
 	again := service.NewWake()
 	service.Loop(ctx, l.options.Log.With("task", "seal"), again, pollEvery, func(ctx context.Context) (failures error) {
-		for _, q := range queues {
+		for _, q := range sealers {
 			if time.Now().After(q.restUntil) {
 				if q.failure = q.step(ctx, again); q.failure != nil && q.screen.running == nil {
 					q.restUntil = time.Now().Add(restFor)
 				}
 			}
 			if q.failure != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", q.route, q.failure))
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", q.queue, q.failure))
 			}
 		}
 		return failures
 	})
 }
 
-// queue is the sealing of one route's queue, or of its deferred payments. The two take turns, so neither can hold up the other.
-type queue struct {
+// sealer is the sealing of one queue, or of its deferred payments. The two take turns, so neither can hold up the other.
+type sealer struct {
 	*leader
 	packing
-	route    store.Route
+	queue    store.Queue
 	screen   screen
 	suspects *suspects
-	fresh    *queue // the route's other one, if this one has its deferred payments
+	fresh    *sealer // the queue's other one, if this one has its deferred payments
 
 	heldSince time.Time      // when the first queued payment was seen, by this replica's clock
 	screening map[int64]bool // the Seqs of the payments whose time has come, while the hook is asked about them
@@ -74,15 +74,15 @@ type queue struct {
 	waiting                 *payments.Reason // as it is stored, if that is known
 }
 
-func (l *leader) newQueue(route store.Route, allowed approvals, alone *suspects) *queue {
-	return &queue{
-		leader: l, route: route, packing: packings[route], most: packings[route].page,
+func (l *leader) newSealer(queue store.Queue, allowed approvals, alone *suspects) *sealer {
+	return &sealer{
+		leader: l, queue: queue, packing: packings[queue], most: packings[queue].page,
 		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}}, suspects: alone,
 	}
 }
 
 // step seals what is due. It pokes again if there may be more.
-func (q *queue) step(term context.Context, again service.Wake) error {
+func (q *sealer) step(term context.Context, again service.Wake) error {
 	ctx, cancel := context.WithTimeout(term, stepTimeout)
 	defer cancel()
 	asked, isAsking := q.screen.collect()
@@ -100,11 +100,11 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
-	if _, blockTime := q.tracker.Pace(q.route.Source()); q.followers[q.route].inFlight() >= q.mostInFlight(blockTime) {
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.followers[q.queue].inFlight() >= q.mostInFlight(blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
 	began := time.Now()
-	q.restUntil = began.Add(q.linger/4 - pollEvery/2) // A route that lingers is read less often.
+	q.restUntil = began.Add(q.linger/4 - pollEvery/2) // A queue that lingers is read less often.
 	queued, isMore, err := q.read(ctx, began)
 	if err != nil || len(queued) == 0 {
 		return err
@@ -123,7 +123,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		}
 		unasked = nil
 	}
-	if reserver, is := q.carriers[q.route].(Reserver); is {
+	if reserver, is := q.carriers[q.queue].(Reserver); is {
 		defer reserver.EndPlan()
 	}
 	if hasAdopted, err := q.adoptPaid(ctx, term, unasked); hasAdopted || err != nil {
@@ -151,7 +151,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	}
 	q.take(term, false, sealed...)
 	q.screen.forget(plan)
-	q.metrics.noteSealed(q.route, plan, time.Since(began))
+	q.metrics.noteSealed(q.queue, plan, time.Since(began))
 	if q.most = min(2*q.most, q.page); isMore || len(unasked) > 0 {
 		q.restUntil = time.Time{}
 		again.Poke()
@@ -162,7 +162,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 }
 
 // noteFitness offers the lease to others once this replica has been unable to screen or to send for a while.
-func (q *queue) noteFitness(asked round) {
+func (q *sealer) noteFitness(asked round) {
 	lasts := func(since *time.Time, isSo bool) bool {
 		if *since = cmp.Or(*since, time.Now()); !isSo {
 			*since = time.Time{}
@@ -176,17 +176,17 @@ func (q *queue) noteFitness(asked round) {
 }
 
 // read returns the payments whose time has come, and whether there may be more behind them.
-func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
-	newest, blockTime := q.tracker.Pace(q.route.Source())
+func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
+	newest, blockTime := q.tracker.Pace(q.queue.Source())
 	q.heldSince = cmp.Or(q.heldSince, now)
 	isEarly := q.screening == nil && !q.heldSince.Before(q.cutOff(now, newest, blockTime))
 	switch {
 	case q.fresh == nil:
-		queued, err = q.term.Queued(ctx, q.route, q.most)
+		queued, err = q.term.Queued(ctx, q.queue, q.most)
 	case isEarly:
 		return nil, false, nil
 	default:
-		queued, err = q.term.Due(ctx, q.route, q.most)
+		queued, err = q.term.Due(ctx, q.queue, q.most)
 	}
 	switch isMore = len(queued) == q.most; {
 	case err != nil:
@@ -194,7 +194,7 @@ func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment
 		q.heldSince, q.screening = time.Time{}, nil
 		clear(q.screen.verdicts)
 		reason := q.stall()
-		if q.isCutOff(q.route.Source()) {
+		if q.isCutOff(q.queue.Source()) {
 			reason = forNodes
 		}
 		err = q.setWaiting(ctx, reason)
@@ -208,16 +208,16 @@ func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment
 	return queued, isMore, err
 }
 
-// stall returns why the route's carrier cannot send what the ledger would take, if it cannot.
-func (q *queue) stall() (none payments.Reason) {
-	if explainer, is := q.carriers[q.route].(Explainer); is && !q.tracker.IsPaused(q.route.Source()) {
+// stall returns why the queue's carrier cannot send what the ledger would take, if it cannot.
+func (q *sealer) stall() (none payments.Reason) {
+	if explainer, is := q.carriers[q.queue].(Explainer); is && !q.tracker.IsPaused(q.queue.Source()) {
 		return explainer.Stall()
 	}
 	return none
 }
 
 // ask starts a round of screening for some of the payments that have been read. No others join those until all are decided.
-func (q *queue) ask(term context.Context, read, unasked []store.Payment, ended service.Wake) {
+func (q *sealer) ask(term context.Context, read, unasked []store.Payment, ended service.Wake) {
 	q.screening, q.restUntil = make(map[int64]bool, len(read)), time.Time{}
 	for i := range read {
 		q.screening[read[i].Seq] = true
@@ -230,31 +230,31 @@ func (q *queue) ask(term context.Context, read, unasked []store.Payment, ended s
 	})
 }
 
-func (q *queue) afterFailedSeal(err error) error {
+func (q *sealer) afterFailedSeal(err error) error {
 	if errors.Is(err, store.ErrChanged) {
 		return nil
 	} else if !errors.Is(err, store.ErrStale) {
-		q.end(fmt.Errorf("seal %s: %w", q.route, err)) // The commit may have happened, and only a new term reads the batches again.
+		q.end(fmt.Errorf("seal %s: %w", q.queue, err)) // The commit may have happened, and only a new term reads the batches again.
 	}
 	return err
 }
 
 // plan has the carrier judge those of some payments that screening has allowed, and adds its verdicts on the others.
 // Its Waiting is set after an error too.
-func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdicts []store.Verdict) (plan Plan, _ error) {
+func (q *sealer) plan(ctx context.Context, queued, allowed []store.Payment, verdicts []store.Verdict) (plan Plan, _ error) {
 	made, verdicts, err := q.spareMade(ctx, queued, verdicts)
 	// Instant payments keep their order while they wait.
-	mustQueue := q.route == store.Instant && q.fresh != nil && (q.fresh.waiting == nil || q.fresh.waiting.Code != "")
+	mustQueue := q.queue == store.Instant && q.fresh != nil && (q.fresh.waiting == nil || q.fresh.waiting.Code != "")
 	switch {
 	case err != nil || len(allowed) == 0 || mustQueue:
-	case q.route == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
+	case q.queue == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
 		plan.Waiting = forPause
-	case q.route <= store.Burns && q.tracker.AwaitsFinalRepair(q.route.Source()): // The batch could not be told from those that the reorg dropped.
+	case q.queue <= store.Burns && q.tracker.AwaitsFinalRepair(q.queue.Source()): // The batch could not be told from those that the reorg dropped.
 		plan.Waiting = forRepair
-	case q.route == store.Burns && q.isCutOff(protocol.Ashgrove): // Instant payments would wait for its timeout.
+	case q.queue == store.Burns && q.isCutOff(protocol.Ashgrove): // Instant payments would wait for its timeout.
 		plan.Waiting = forNodes
 	default:
-		plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed)
+		plan, err = q.carriers[q.queue].Plan(ctx, q.queue, allowed)
 	}
 	if err != nil {
 		return Plan{Waiting: forNodes}, err
@@ -268,12 +268,12 @@ func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdi
 	return plan, err
 }
 
-func (q *queue) setWaiting(ctx context.Context, reason payments.Reason) error {
+func (q *sealer) setWaiting(ctx context.Context, reason payments.Reason) error {
 	if q.fresh != nil || q.waiting != nil && *q.waiting == reason {
 		return nil
 	}
 	q.waiting = nil
-	err := q.term.SetWaiting(ctx, q.route, reason)
+	err := q.term.SetWaiting(ctx, q.queue, reason)
 	if err == nil {
 		q.waiting = &reason
 	}

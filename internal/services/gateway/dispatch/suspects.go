@@ -31,7 +31,7 @@ const (
 	durationLife = 30 * time.Second
 )
 
-// suspects asks the hook about the payments of a route whose last request failed, beside the rounds.
+// suspects asks the hook about the payments of a queue whose last request failed, beside the rounds.
 //
 // An asker starts with one payment, takes twice as many after each answer, and ends at a failure. So a hook that is back gets few
 // and long lists. A request that hangs starts two more askers, so payments on which the hook hangs hold up no others for long.
@@ -226,7 +226,7 @@ func (s *suspects) collect() []answer {
 }
 
 // recallSuspects puts those on which the hook has decided back in their places in the queue, where the decision takes effect.
-func (q *queue) recallSuspects(ctx context.Context) error {
+func (q *sealer) recallSuspects(ctx context.Context) error {
 	var decided []int64
 	for _, got := range q.suspects.collect() {
 		if q.noteFitness(got.round); got.err != nil {

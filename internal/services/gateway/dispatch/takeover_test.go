@@ -18,13 +18,13 @@ import (
 
 // stub is a Carrier that sends nothing, and calls a function at each Plan and Carry.
 type stub struct {
-	route store.Route
+	queue store.Queue
 	act   func()
 }
 
-func (s stub) Routes() []store.Route                             { return []store.Route{s.route} }
+func (s stub) Queues() []store.Queue                             { return []store.Queue{s.queue} }
 func (s stub) Carry(context.Context, store.Batch, func([]int64)) { s.act() }
-func (s stub) Plan(context.Context, store.Route, []store.Payment) (dispatch.Plan, error) {
+func (s stub) Plan(context.Context, store.Queue, []store.Payment) (dispatch.Plan, error) {
 	s.act()
 	return dispatch.Plan{}, nil
 }

@@ -7,7 +7,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// packing is how a route's payments are gathered.
+// packing is how a queue's payments are gathered.
 type packing struct {
 	full   int           // so many are sealed at once
 	rate   int           // the most full batches a second
@@ -15,7 +15,7 @@ type packing struct {
 	linger time.Duration // how long fewer wait for company, unless blocks are slow and regular
 }
 
-var packings = [len(store.Routes)]packing{
+var packings = [len(store.Queues)]packing{
 	store.Deposits:          {1_000, 4, 4_000, 400 * time.Millisecond},
 	store.Burns:             {1_000, 4, 4_000, 400 * time.Millisecond},
 	store.Instant:           {1_000, 2, 4_000, 100 * time.Millisecond},

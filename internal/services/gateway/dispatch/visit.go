@@ -23,7 +23,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	if err != nil {
 		return findings{}, fmt.Errorf("read batch %d: %w", number, err)
 	}
-	l.metrics.visits.WithLabelValues(batch.Route.String()).Inc()
+	l.metrics.visits.WithLabelValues(batch.Queue.String()).Inc()
 	size := len(batch.Members)
 	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return !m.IsFollowed() })
 	tracked, least := trackedOf(batch, members, debts)
@@ -31,9 +31,9 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	if err != nil {
 		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
 	}
-	explainer, _ := l.carriers[batch.Route].(Explainer)
+	explainer, _ := l.carriers[batch.Queue].(Explainer)
 	changes, deployment := map[int64]payments.Progress{}, l.options.Client.Config().Deployment
-	watch, err := l.tracker.Track(ctx, batch.Route.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
+	watch, err := l.tracker.Track(ctx, batch.Queue.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
 		m, now := &members[i], progressOf(t)
 		if now.Status == payments.Sending && explainer != nil {
 			now.Reason = explainer.Obstacle(m.Seq)
@@ -60,13 +60,13 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	if err != nil {
 		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
 	}
-	l.metrics.noteChanges(batch.Route, changes)
+	l.metrics.noteChanges(batch.Queue, changes)
 	if !slices.ContainsFunc(members, store.Member.IsFollowed) {
 		return findings{}, nil
 	}
 	batch.Members = members
 	hasUnwatched := slices.ContainsFunc(tracked, func(t client.Tracked) bool { return t.IsUnlikely })
-	lacksOrder := batch.Route >= store.SponsoredDeposits && slices.ContainsFunc(members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
+	lacksOrder := batch.Queue >= store.SponsoredDeposits && slices.ContainsFunc(members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
 	return findings{
 		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
 		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
@@ -76,8 +76,8 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 // cannotRunAgain reports whether nothing will ever send those members of the treasury's batch that are in no block, as of some least blocks,
 // which it raises. Only a reorg that is deeper than a lane waits leaves any.
 func (l *leader) cannotRunAgain(ctx context.Context, batch store.Batch, members []store.Member, least *transfer.MinBlock) (bool, error) {
-	side := batch.Route.Source()
-	if !batch.IsCarried || batch.Route >= store.SponsoredDeposits || !slices.ContainsFunc(members, isExpected) {
+	side := batch.Queue.Source()
+	if !batch.IsCarried || batch.Queue >= store.SponsoredDeposits || !slices.ContainsFunc(members, isExpected) {
 		return false, nil
 	} else if batch.Link == (client.Link{}) { // Its payments were found in the block after After.
 		least[side] = max(least[side], batch.After+1)
@@ -99,7 +99,7 @@ func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tr
 	for i := range members {
 		m := &members[i]
 		tracked[i] = client.Tracked{
-			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Route == store.Instant,
+			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Queue == store.Instant,
 			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
 		}
 		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})

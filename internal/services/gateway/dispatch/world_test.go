@@ -119,7 +119,7 @@ func (w *world) burns(key keys.Key, first, last uint64) (requests []payments.Req
 	return requests
 }
 
-func routeOf(r payments.Request) store.Route {
+func queueOf(r payments.Request) store.Queue {
 	switch isBurn := r.Direction == protocol.Payouts; {
 	case r.Order != nil && isBurn:
 		return store.SponsoredBurns
@@ -139,7 +139,7 @@ func (w *world) accept(requests ...payments.Request) (ids []store.ID) {
 	for _, r := range requests {
 		w.accepted++
 		key := fmt.Sprint("key-", w.accepted)
-		ids, submissions = append(ids, store.IDOf(key)), append(submissions, store.Submission{Payment: store.Payment{Key: key, Route: routeOf(r), Request: r}})
+		ids, submissions = append(ids, store.IDOf(key)), append(submissions, store.Submission{Payment: store.Payment{Key: key, Queue: queueOf(r), Request: r}})
 	}
 	for _, answer := range must.Get(w.db.Accept(w.Context(), submissions)) {
 		must.NoError(w, answer.Err)

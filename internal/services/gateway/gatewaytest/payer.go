@@ -94,10 +94,10 @@ func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, scre
 }
 
 // Payments returns some like payments, whose keys are a name and a number.
-func Payments(name string, count int, route store.Route, to common.Address, amount protocol.Amount) (made []store.Submission) {
+func Payments(name string, count int, queue store.Queue, to common.Address, amount protocol.Amount) (made []store.Submission) {
 	for i := range count {
 		request := payments.Request{Recipient: to, Amount: amount}
-		made = append(made, store.Submission{Payment: store.Payment{Key: fmt.Sprint(name, "-", route, "-", i), Route: route, Request: request}})
+		made = append(made, store.Submission{Payment: store.Payment{Key: fmt.Sprint(name, "-", queue, "-", i), Queue: queue, Request: request}})
 	}
 	return made
 }

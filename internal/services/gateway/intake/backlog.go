@@ -33,11 +33,11 @@ func (s *Server) Stale() error {
 	return nil
 }
 
-// checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's payments.
-func (s *Server) checkRoom(route store.Route, now time.Time) *refusal {
-	if s.queueExceeds(s.MaxQueue, route, now) {
+// checkRoom refuses a payment whose queue is too long or has stopped. No queue refuses another's payments.
+func (s *Server) checkRoom(queue store.Queue, now time.Time) *refusal {
+	if s.queueExceeds(s.MaxQueue, queue, now) {
 		return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
-			route, s.MaxQueue, cmp.Or(s.Backlog().Routes[route].Waiting.Message, "payments arrive faster than they leave"))
+			queue, s.MaxQueue, cmp.Or(s.Backlog().Queues[queue].Waiting.Message, "payments arrive faster than they leave"))
 	}
 	return nil
 }
@@ -52,8 +52,8 @@ func (s *Server) checkWitnessed() *refusal {
 
 // queueExceeds reports whether a queue needs longer than limit. Instant payments are meant to wait for a refill of the float, which
 // takes minutes, so only their count is bounded.
-func (s *Server) queueExceeds(limit time.Duration, route store.Route, now time.Time) bool {
-	queue := s.Backlog().Routes[route]
-	isLong := float64(queue.Queued-queue.Deferred+queue.Sending) >= limit.Seconds()*float64(s.SendRate)
-	return isLong || route != store.Instant && !queue.Oldest.IsZero() && now.Sub(queue.Oldest) > limit
+func (s *Server) queueExceeds(limit time.Duration, queue store.Queue, now time.Time) bool {
+	sum := s.Backlog().Queues[queue]
+	isLong := float64(sum.Queued-sum.Deferred+sum.Sending) >= limit.Seconds()*float64(s.SendRate)
+	return isLong || queue != store.Instant && !sum.Oldest.IsZero() && now.Sub(sum.Oldest) > limit
 }

@@ -102,15 +102,15 @@ func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (s
 		return store.Submission{}, refused
 	}
 
-	route := routeOf(request)
+	queue := queueOf(request)
 	submission := store.Submission{
-		Payment: store.Payment{Key: key, Route: route, Request: request, Caller: caller.Name},
+		Payment: store.Payment{Key: key, Queue: queue, Request: request, Caller: caller.Name},
 		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
 	}
-	if refused := cmp.Or(s.checkWitnessed(), checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(route, now)); refused != nil {
+	if refused := cmp.Or(s.checkWitnessed(), checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(queue, now)); refused != nil {
 		submission.Refusal = refused
 	}
 	return submission, nil

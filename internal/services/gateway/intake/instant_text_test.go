@@ -14,7 +14,7 @@ func TestAnInstantPaymentWithATextIsRefusedUnlessItsKeyIsStored(t *testing.T) {
 	request.Speed, request.LedgerReference = payments.Instant, "invoice 1"
 	f.wantRefusal("a new key", f.send("all", create, "new", textOf(request)), payments.InvalidRequest, "ledger_reference")
 	normalize(&request)
-	must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: "old", Route: store.Instant, Request: request}}}))
+	must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: "old", Queue: store.Instant, Request: request}}}))
 	if answer := f.send("all", create, "old", textOf(request)); answer.Code != http.StatusOK {
 		t.Errorf("a repeat gets %s", answer.Body)
 	}

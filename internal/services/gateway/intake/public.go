@@ -139,18 +139,18 @@ func (s *Server) preparePublic(order client.Authorization) (store.Submission, *r
 	submission.Daily.Gas = submission.Gas * uint64(s.Public.DailyOrders)
 	submission.IsPublic = true
 	submission.Refusal = nil // That of prepare is worded for the company.
-	if refused := s.admitPublic(order, submission.Route, time.Now()); refused != nil {
+	if refused := s.admitPublic(order, submission.Queue, time.Now()); refused != nil {
 		submission.Refusal = refused
 	}
 	return submission, nil
 }
 
 // admitPublic is admit for strangers. They get half of a queue, which leaves room for the company's own orders.
-func (s *Server) admitPublic(order client.Authorization, route store.Route, now time.Time) *refusal {
+func (s *Server) admitPublic(order client.Authorization, queue store.Queue, now time.Time) *refusal {
 	switch {
 	case !slices.Contains(s.Public.Directions, order.Direction):
 		return refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
-	case s.queueExceeds(s.MaxQueue/2, route, now), s.Backlog().IsUnwitnessed:
+	case s.queueExceeds(s.MaxQueue/2, queue, now), s.Backlog().IsUnwitnessed:
 		return refuse(payments.QueueFull, "", "the gateway is too busy to sponsor this order now")
 	}
 	return s.admitOrder(order, now)

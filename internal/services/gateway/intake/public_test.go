@@ -85,9 +85,9 @@ func TestStrangersLeaveHalfOfAQueueToTheCompany(t *testing.T) {
 	const cause = "The sponsor has 0.01 coin left."
 	fill := func(queued int64) {
 		backlog := *f.Backlog()
-		queue := backlog.Routes[store.SponsoredBurns]
+		queue := backlog.Queues[store.SponsoredBurns]
 		queue.Queued, queue.Waiting.Message = queued, cause
-		backlog.Routes[store.SponsoredBurns] = queue
+		backlog.Queues[store.SponsoredBurns] = queue
 		f.backlog.Store(&backlog)
 	}
 	fill(1_800)

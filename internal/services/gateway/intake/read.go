@@ -82,9 +82,9 @@ func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, er
 	}
 	account.APIKey.SpentToday = spent.Amount
 	backlog, err := s.Store.Backlog(ctx)
-	for _, route := range store.Routes {
-		queue := backlog.Routes[route]
-		account.Queues = append(account.Queues, payments.Queue{Name: route.String(), Count: queue.Queued, Amount: queue.QueuedAmount, Waiting: queue.Waiting})
+	for _, queue := range store.Queues {
+		sum := backlog.Queues[queue]
+		account.Queues = append(account.Queues, payments.Queue{Name: queue.String(), Count: sum.Queued, Amount: sum.QueuedAmount, Waiting: sum.Waiting})
 	}
 	return account, err
 }

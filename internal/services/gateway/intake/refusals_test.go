@@ -185,7 +185,7 @@ func TestAStoredKeyIsAnsweredThoughItsReferenceIsNoLongerClean(t *testing.T) {
 	for field, request := range map[string]payments.Request{"ledger_reference": own, "order.reference": order} {
 		f.wantRefusal(field, f.send("all", create, "new "+field, textOf(request)), payments.InvalidRequest, field)
 		normalize(&request)
-		must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: field, Route: routeOf(request), Request: request}}}))
+		must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: field, Queue: queueOf(request), Request: request}}}))
 		if answer := f.send("all", create, field, textOf(request)); answer.Code != http.StatusOK {
 			t.Errorf("a repeat gets %s", answer.Body)
 		}

@@ -37,7 +37,7 @@ func normalize(r *payments.Request) {
 	}
 }
 
-func routeOf(r payments.Request) store.Route {
+func queueOf(r payments.Request) store.Queue {
 	switch isDeposit := r.Direction == protocol.Deposits; {
 	case r.Order != nil && isDeposit:
 		return store.SponsoredDeposits

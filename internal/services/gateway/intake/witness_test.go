@@ -26,8 +26,8 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 		var ran client.ChainEnd
 		s := New(Options{Store: db, APIKeys: []APIKey{caller}, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
-		for route, request := range map[store.Route]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
-			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: route.String(), Route: route, Request: request}}}))[0].Payment.ID
+		for queue, request := range map[store.Queue]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
+			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: queue.String(), Queue: queue, Request: request}}}))[0].Payment.ID
 			cancel := func() error {
 				ctx, stop := context.WithTimeout(ctx, time.Second)
 				defer stop()
@@ -36,9 +36,9 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 			}
 			_ = cancel()
 			link := client.NewLink(ran.Hash)
-			must.Get(term.Seal(ctx, []store.Batch{{Route: store.Instant, Link: link}}, nil))
+			must.Get(term.Seal(ctx, []store.Batch{{Queue: store.Instant, Link: link}}, nil))
 			if err := cancel(); err == nil || s.explain(err).Status != http.StatusServiceUnavailable {
-				t.Errorf("before the link has run, cancelling one of the %s gives %v", route, err)
+				t.Errorf("before the link has run, cancelling one of the %s gives %v", queue, err)
 			}
 			ran = client.ChainEnd{Hash: link.Hash(), Block: 1}
 			must.NoError(t, db.ReleaseEnds(ctx, client.ChainEnds{Final: [...]client.ChainEnd{ran, ran, ran}}))
@@ -59,12 +59,12 @@ func TestNoPaymentIsTakenLongAfterTheLastLink(t *testing.T) {
 			must.NoError(t, s.Refresh(ctx))
 			return s.checkWitnessed() != nil
 		}
-		must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: "first", Route: store.Instant}}}))
+		must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: "first", Queue: store.Instant}}}))
 		if isRefusedAfter(time.Minute) || !isRefusedAfter(2*time.Minute) {
 			t.Error("it does not stop after two minutes")
 		}
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
-		must.Get(term.Seal(ctx, []store.Batch{{Route: store.Instant, Link: client.NewLink(client.LinkHash{})}}, nil))
+		must.Get(term.Seal(ctx, []store.Batch{{Queue: store.Instant, Link: client.NewLink(client.LinkHash{})}}, nil))
 		if isRefusedAfter(0) {
 			t.Error("it does not go on after a link")
 		}

@@ -141,7 +141,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 			}
 			shown, err := look(ctx, tracker, one)
 			if err == nil {
-				err = visit(one.Batch, of[one.Route.Source()].about(one, shown))
+				err = visit(one.Batch, of[one.Queue.Source()].about(one, shown))
 			}
 			if err != nil {
 				return err
@@ -192,8 +192,8 @@ func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress)
 		} else if returns := one.Returns[seq]; len(returns) > 0 {
 			d.MayRun = d.MayRun || e.undecided <= returns[0].Batch
 		}
-		if one.Route != store.Instant {
-			d.Like, d.Unread = e.orphans.Like(one.Route, &one.Members[i]), e.unread
+		if one.Queue != store.Instant {
+			d.Like, d.Unread = e.orphans.Like(one.Queue, &one.Members[i]), e.unread
 		}
 	}
 	return doubts

@@ -118,7 +118,7 @@ func (l *ledger) eachLinked(ctx context.Context, visit func(store.Batch)) error 
 			return err
 		}
 		for _, batch := range page {
-			if number = batch.Number; batch.Route.Source() == l.side && batch.Link != (client.Link{}) {
+			if number = batch.Number; batch.Queue.Source() == l.side && batch.Link != (client.Link{}) {
 				visit(batch)
 			}
 		}
@@ -211,7 +211,7 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 // The store queues them again, or notes them as orphans if they have ended.
 func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
 	batch, err := l.Store.Batch(ctx, number)
-	if err == nil && batch.Route != store.Instant && len(missingFrom(paid, batch)) > 0 {
+	if err == nil && batch.Queue != store.Instant && len(missingFrom(paid, batch)) > 0 {
 		if _, err = treasury.DoubtOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
 			batch, err = l.Store.Batch(ctx, number)
 		}

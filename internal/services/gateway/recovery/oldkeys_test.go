@@ -26,13 +26,13 @@ func (w world) prunedBySchema2() (folder string) {
 		if b.Link == (client.Link{}) {
 			continue
 		}
-		linked := client.LinkedBatch{Link: b.Link, Instant: b.Route == store.Instant, After: b.After}
+		linked := client.LinkedBatch{Link: b.Link, Instant: b.Queue == store.Instant, After: b.After}
 		for i := range b.Members {
 			m := &b.Members[i]
 			linked.Orders = append(linked.Orders, client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag})
 		}
 		ctx, stop := context.WithTimeout(w.Context(), time.Minute)
-		chain := c.NewChain(gatewaytest.Treasury, b.Route.Source(), b.Link.Previous)
+		chain := c.NewChain(gatewaytest.Treasury, b.Queue.Source(), b.Link.Previous)
 		must.NoError(w, chain.Add(linked, func([]int) { stop() }))
 		chain.Run(ctx)
 		stop()

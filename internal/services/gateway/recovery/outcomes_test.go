@@ -32,9 +32,9 @@ func (w world) orders(number uint64, validFor time.Duration) (all []store.Submis
 		client.Deposit(shop, dollar, text), client.Burn(shop, dollar, text), client.NumberedBurn(shop, dollar, transfer.WindowSeries, number),
 	} {
 		signed := must.Get(c.Authorize(w.Context(), customer, order, validFor))
-		route := [...]store.Route{protocol.Ashgrove: store.SponsoredDeposits, protocol.Brindle: store.SponsoredBurns}[order.Direction.Source()]
+		queue := [...]store.Queue{protocol.Ashgrove: store.SponsoredDeposits, protocol.Brindle: store.SponsoredBurns}[order.Direction.Source()]
 		request := payments.Request{Direction: order.Direction, Order: &signed}
-		all = append(all, store.Submission{Payment: store.Payment{Key: fmt.Sprint(text, "-", i), Route: route, Request: request}})
+		all = append(all, store.Submission{Payment: store.Payment{Key: fmt.Sprint(text, "-", i), Queue: queue, Request: request}})
 	}
 	return all
 }

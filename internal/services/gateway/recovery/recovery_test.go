@@ -44,10 +44,10 @@ func inWorld(t *testing.T, test func(world)) {
 
 func (w world) start(folder string) *gatewaytest.Payer { return w.StartPayer(w.T, folder, dollar) }
 
-// alike returns two payments of each route, which only their keys tell apart. Together they pay 2 dollars and 4 backed tokens.
+// alike returns two payments of each queue, which only their keys tell apart. Together they pay 2 dollars and 4 backed tokens.
 func alike(name string) (all []store.Submission) {
-	for _, route := range []store.Route{store.Deposits, store.Burns, store.Instant} {
-		all = append(all, gatewaytest.Payments(name, 2, route, shop, dollar)...)
+	for _, queue := range []store.Queue{store.Deposits, store.Burns, store.Instant} {
+		all = append(all, gatewaytest.Payments(name, 2, queue, shop, dollar)...)
 	}
 	return all
 }
@@ -232,7 +232,7 @@ func TestAnEmptyDatabaseKnowsEveryKeyThatEverPaid(t *testing.T) {
 		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
 		changed := alike("changed")[:4]
 		changed[3].Key = strconv.Quote(changed[3].Key)
-		changed[0].Request.Amount, changed[1].Request.Recipient, changed[2].Route = 2*dollar, common.Address{8}, store.Deposits
+		changed[0].Request.Amount, changed[1].Request.Recipient, changed[2].Queue = 2*dollar, common.Address{8}, store.Deposits
 		for _, answer := range must.Get(p.Store.Accept(w.Context(), changed)) {
 			if !errors.Is(answer.Err, store.ErrConflict) {
 				w.Errorf("a paid key with another body gets %v", answer.Err)

@@ -158,13 +158,13 @@ func (d *Doubt) needsMakingGood() bool {
 //
 // SECURITY: its key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
 func (s *settlement) makeGoodWith(d *Doubt) {
-	s.again = store.Payment{Key: "again-" + d.ID, Route: store.Deposits, Request: payments.Request{
+	s.again = store.Payment{Key: "again-" + d.ID, Queue: store.Deposits, Request: payments.Request{
 		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
 	if d.Speed == payments.Instant {
-		s.again.Route = store.Instant
+		s.again.Queue = store.Instant
 	} else if d.Direction == protocol.Payouts {
-		s.again.Route = store.Burns
+		s.again.Queue = store.Burns
 	}
 	s.next.Reason.Message += " The payment with the key " + s.again.Key + " makes it good."
 }

@@ -25,7 +25,7 @@ func (w world) load(dump string) string {
 }
 
 // The gateway of commit 530cbd75 wrote the database on these same ledgers. It has a webhook, a cancelled payment, and payments
-// of every route that are queued or sealed.
+// of every queue that are queued or sealed.
 func TestADatabaseOfSchema2EndsItsPaymentsAndTheyCanBeRecovered(t *testing.T) {
 	inWorld(t, func(w world) {
 		folder, own := w.load("schema2.sql"), append(alike("sealed"), alike("queued")...)

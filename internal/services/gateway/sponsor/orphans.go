@@ -29,7 +29,7 @@ func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer
 	var lost client.Lost
 	since, err := c.store.FirstAccepted(ctx, orders)
 	if err == nil {
-		lost, err = c.client.LostSince(ctx, c.route.Source().Outbound(), since)
+		lost, err = c.client.LostSince(ctx, c.queue.Source().Outbound(), since)
 	}
 	for i := range batches {
 		batches[i] = slices.DeleteFunc(batches[i], func(o *client.Offer) bool {
@@ -55,7 +55,7 @@ func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []s
 	if err != nil {
 		return err
 	}
-	orphans, err := c.client.OrphansSince(ctx, c.route.Source(), since)
+	orphans, err := c.client.OrphansSince(ctx, c.queue.Source(), since)
 	if err != nil && !errors.Is(err, client.ErrUnrepaired) {
 		c.warnings.Do(func() { c.log.Warn("cannot tell whether some orders were delivered; will retry", "error", err) })
 	}
@@ -63,7 +63,7 @@ func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []s
 	paid := store.PaidAmong(orphans)
 	for i, v := range verdicts {
 		m := memberOf(&unpaid[i])
-		if doubt, isLike := paid.Doubt(c.route, &m); isLike && unpaid[i].Deferral != store.SettledUnpaid {
+		if doubt, isLike := paid.Doubt(c.queue, &m); isLike && unpaid[i].Deferral != store.SettledUnpaid {
 			m.Progress = doubt
 			doubted = append(doubted, m)
 			continue
@@ -74,7 +74,7 @@ func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []s
 		plan.Verdicts = append(plan.Verdicts, v)
 	}
 	if len(doubted) > 0 {
-		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: doubted})
+		plan.Batches = append(plan.Batches, store.Batch{Queue: c.queue, IsCarried: true, Members: doubted})
 	}
 	return ctx.Err()
 }

@@ -25,7 +25,7 @@ var forLostOrder = payments.Reason{
 }
 
 // Plan implements dispatch.Carrier.
-func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
+func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Payment) (plan dispatch.Plan, _ error) {
 	offers, bySeq := make([]*client.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
 	for i, p := range queued {
 		offers[i], bySeq[p.Seq] = c.offer(p), &queued[i]
@@ -46,7 +46,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 			members[i] = memberOf(bySeq[o.ID])
 			c.planned.Store(o.ID, o)
 		}
-		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
+		plan.Batches = append(plan.Batches, store.Batch{Queue: c.queue, After: height, Members: members})
 	}
 	var paid, unpaid []store.Payment
 	var ends []store.Verdict
@@ -109,7 +109,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	}
 	var adopted []store.Payment
 	var members []store.Member
-	found := [...]store.Batch{{Route: c.route, IsCarried: true}, {Route: c.route, IsCarried: true, WasLost: true}}
+	found := [...]store.Batch{{Queue: c.queue, IsCarried: true}, {Queue: c.queue, IsCarried: true, WasLost: true}}
 	for n, p := range paid {
 		m := memberOf(&p)
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {

@@ -24,7 +24,7 @@ type Carrier struct {
 	client   *client.Client
 	sponsor  *client.Sponsor
 	store    *store.Store
-	route    store.Route
+	queue    store.Queue
 	log      *slog.Logger
 	warnings *rate.Sometimes
 	release  func(batch int64, unpaid []int64)
@@ -35,19 +35,19 @@ type Carrier struct {
 
 // New returns a Carrier for one term of the lease. The key pays for gas and fees. Deposits share the room with the treasury's.
 func New(c *client.Client, db *store.Store, key client.Key, direction protocol.Direction, room *client.SharedRoom, log *slog.Logger) *Carrier {
-	route, sponsor := store.SponsoredBurns, c.NewSponsor(key, direction)
+	queue, sponsor := store.SponsoredBurns, c.NewSponsor(key, direction)
 	if direction == protocol.Deposits {
-		route = store.SponsoredDeposits
+		queue = store.SponsoredDeposits
 		sponsor.Share(room)
 	}
 	return &Carrier{
-		client: c, sponsor: sponsor, store: db, route: route,
-		log: log.With("route", route.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
+		client: c, sponsor: sponsor, store: db, queue: queue,
+		log: log.With("queue", queue.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
 
-// Routes implements dispatch.Carrier.
-func (c *Carrier) Routes() []store.Route { return []store.Route{c.route} }
+// Queues implements dispatch.Carrier.
+func (c *Carrier) Queues() []store.Queue { return []store.Queue{c.queue} }
 
 func (c *Carrier) offer(p store.Payment) *client.Offer {
 	o := c.sponsor.Offer(p.Seq, *p.Request.Order, !p.Request.ContractAccount) // Any other signature was checked when it was accepted.
@@ -95,7 +95,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 
 // doubtOrphans returns those of a batch's unpaid orders that may have been carried out all the same.
 func (c *Carrier) doubtOrphans(ctx context.Context, number int64, after uint64, unpaid []int64) (ended []int64, _ error) {
-	orphans, err := c.client.Orphans(ctx, c.route.Source(), common.Address{}, after)
+	orphans, err := c.client.Orphans(ctx, c.queue.Source(), common.Address{}, after)
 	if err != nil || len(orphans.List) == 0 {
 		return nil, err
 	}

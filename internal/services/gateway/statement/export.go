@@ -84,7 +84,7 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 	for i := range items {
 		m, p := items[i].Movement, &items[i].Payment
 		lines[i] = payments.Line{
-			Kind: kindOf(m), Outcome: s.outcomeOf(m), Ledger: m.Route.Source().String(), Sender: p.Sender, Source: p.Source,
+			Kind: kindOf(m), Outcome: s.outcomeOf(m), Ledger: m.Queue.Source().String(), Sender: p.Sender, Source: p.Source,
 			ID: p.ID, IdempotencyKey: p.IdempotencyKey, Reference: p.Reference, LedgerReference: p.LedgerReference, Metadata: p.Metadata,
 			Recipient: p.Recipient, Amount: p.Amount, SentEarlier: s.wasSentEarlier(m), Transfer: p.Transfer,
 		}

@@ -26,7 +26,7 @@ func TestALostOrderCountsThoughItsTransactionRanAfterTheRecovery(t *testing.T) {
 		for name, sender := range map[string]client.Key{"the sponsor's": gatewaytest.Treasury, "her own": customer} {
 			signed := must.Get(c.Client.Authorize(ctx, customer, client.Deposit(shop, dollar, name), time.Hour))
 			must.Get(c.Client.Submit(ctx, sender, signed))
-			orders = append(orders, store.Submission{Payment: store.Payment{Key: name, Route: store.SponsoredDeposits, Request: payments.Request{Order: &signed}}})
+			orders = append(orders, store.Submission{Payment: store.Payment{Key: name, Queue: store.SponsoredDeposits, Request: payments.Request{Order: &signed}}})
 		}
 		c.Accept(orders...)
 		c.Await(payments.Succeeded, "", orders...)

@@ -77,11 +77,11 @@ func (b *Books) checkStillKept(ctx context.Context, s *span) error {
 // has reports whether a payment was on its way at any time in the span. If its end is stamped before its sending, both count with the sending.
 func (s *span) has(m store.Movement) bool {
 	hasEndedBefore := s.wasSentEarlier(m) && m.Status.Ended() && m.EndedIn <= s.opening[m.EndsOn()].Number
-	return m.SentIn <= s.closing[m.Route.Source()].Number && !hasEndedBefore
+	return m.SentIn <= s.closing[m.Queue.Source()].Number && !hasEndedBefore
 }
 
 func (s *span) wasSentEarlier(m store.Movement) bool {
-	return m.SentIn <= s.opening[m.Route.Source()].Number
+	return m.SentIn <= s.opening[m.Queue.Source()].Number
 }
 
 var outcomes = map[payments.Status]payments.Outcome{
@@ -97,13 +97,13 @@ func (s *span) outcomeOf(m store.Movement) payments.Outcome {
 }
 
 func kindOf(m store.Movement) payments.Kind {
-	if m.Route == store.Deposits && m.IsToTreasury {
+	if m.Queue == store.Deposits && m.IsToTreasury {
 		return payments.Refill
 	}
 	return [...]payments.Kind{
 		store.Deposits: payments.Deposit, store.Burns: payments.Payout, store.Instant: payments.InstantPayment,
 		store.SponsoredDeposits: payments.SponsoredDeposit, store.SponsoredBurns: payments.SponsoredPayout,
-	}[m.Route]
+	}[m.Queue]
 }
 
 // eachCost calls take with each of a ledger's transactions in the span, in order.

@@ -186,11 +186,11 @@ func TestAStatementEqualsTheLedgersThroughRefundsDebtsReorgsAndAFailover(t *test
 		c.Await(payments.Refunded, "recipient_refused", refunded...)
 
 		var all []store.Submission
-		for route, order := range map[store.Route]client.Order{
+		for queue, order := range map[store.Queue]client.Order{
 			store.SponsoredDeposits: client.Deposit(shop, 17*dollar, "in"), store.SponsoredBurns: client.Burn(shop, 19*dollar, "out"),
 		} {
 			request := payments.Request{Order: new(must.Get(c.Client.Authorize(ctx, customer, order, time.Hour)))}
-			all = append(all, store.Submission{Payment: store.Payment{Key: route.String(), Route: route, Request: request}})
+			all = append(all, store.Submission{Payment: store.Payment{Key: queue.String(), Queue: queue, Request: request}})
 		}
 		c.Accept(all...)
 		var interim []payments.Statement

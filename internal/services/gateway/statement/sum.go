@@ -44,7 +44,7 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 
 // count adds an entry to its flow if the span has it, and to the treasury's books if it moved the treasury's money in the span.
 func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Sides)]transfer.Book) {
-	isFromTreasury := e.Route != store.SponsoredDeposits && e.Route != store.SponsoredBurns
+	isFromTreasury := e.Queue != store.SponsoredDeposits && e.Queue != store.SponsoredBurns
 	paysTreasury := e.Status == payments.Succeeded && e.IsToTreasury || e.Status == payments.Refunded && isFromTreasury
 	if side := e.EndsOn(); paysTreasury && s.opening[side].Number < e.EndedIn && e.EndedIn <= s.closing[side].Number {
 		own[side].Received.Add(e.Total)
@@ -56,7 +56,7 @@ func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Side
 	if s.wasSentEarlier(e.Movement) {
 		flow.InFlightBefore.Add(e.Total)
 	} else if flow.Sent.Add(e.Total); isFromTreasury {
-		own[e.Route.Source()].Sent.Add(e.Total)
+		own[e.Queue.Source()].Sent.Add(e.Total)
 	}
 	switch s.outcomeOf(e.Movement) {
 	case payments.WasDelivered:

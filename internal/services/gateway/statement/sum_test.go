@@ -11,7 +11,7 @@ import (
 // A reorg or a catch-up can stamp a release before its burn.
 func TestAPayoutThatIsReleasedInAnEarlierPeriodCountsOnce(t *testing.T) {
 	one := transfer.Total{Count: 1, Amount: 40}
-	payout := store.Entry{Movement: store.Movement{Route: store.Burns, IsToTreasury: true, Status: payments.Succeeded, SentIn: 15, EndedIn: 5}, Total: one}
+	payout := store.Entry{Movement: store.Movement{Queue: store.Burns, IsToTreasury: true, Status: payments.Succeeded, SentIn: 15, EndedIn: 5}, Total: one}
 	for i, want := range []struct {
 		flow           payments.Flow
 		paid, received transfer.Total
@@ -21,7 +21,7 @@ func TestAPayoutThatIsReleasedInAnEarlierPeriodCountsOnce(t *testing.T) {
 		var flow payments.Flow
 		var own [2]transfer.Book
 		s.count(payout, &flow, &own)
-		if paid, received := own[payout.Route.Source()].Sent, own[payout.EndsOn()].Received; flow != want.flow || paid != want.paid || received != want.received {
+		if paid, received := own[payout.Queue.Source()].Sent, own[payout.EndsOn()].Received; flow != want.flow || paid != want.paid || received != want.received {
 			t.Errorf("period %d has %+v, has paid %v and has received %v", i, flow, paid, received)
 		}
 		if hasLine := s.has(payout.Movement); hasLine != (want.paid == one) {

@@ -195,7 +195,7 @@ func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
 	var ids []int64
 	var claims []claim
 	for _, c := range candidates {
-		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Route)...)
+		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Queue)...)
 	}
 	*earlier = precedents{stubs: stubs{}, spares: spares{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
 	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
@@ -214,7 +214,7 @@ func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) erro
 	isWanted := map[claim]bool{}
 	for _, c := range candidates {
 		if _, isKnown := earlier.byID[c.ID]; !isKnown && len(earlier.withClaims) > 0 {
-			for _, contested := range c.claim.contested(c.Route) {
+			for _, contested := range c.claim.contested(c.Queue) {
 				isWanted[contested] = true
 			}
 		}
@@ -240,18 +240,18 @@ func (t *session) enqueue(c *candidate) row {
 	if left := &t.state.Unnoted; c.Request.Order != nil {
 		left.First, left.Last = cmp.Or(left.First, c.Seq), c.Seq
 	}
-	t.setSlot(c.Seq, slot{stage: queued, route: c.Route, isRefill: c.IsRefill, amount: c.amount()})
-	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Routes[c.Route].Waiting})
+	t.setSlot(c.Seq, slot{stage: queued, queue: c.Queue, isRefill: c.IsRefill, amount: c.amount()})
+	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Queues[c.Queue].Waiting})
 	return row{[]int64{c.Seq, short(c.ID[:]), c.claim.short(), shortOfText(c.Request.Reference), created}, c.body}
 }
 
 func isSame(a, b Payment) bool {
-	return a.Route == b.Route && a.IsRefill == b.IsRefill && bytes.Equal(a.canonical(), b.canonical())
+	return a.Queue == b.Queue && a.IsRefill == b.IsRefill && bytes.Equal(a.canonical(), b.canonical())
 }
 
 // canonical is a request as parsed values, with the defaults that it may leave out.
 func (p Payment) canonical() []byte {
-	p.Request.Direction = cmp.Or(p.Request.Direction, p.Route.direction())
+	p.Request.Direction = cmp.Or(p.Request.Direction, p.Queue.direction())
 	p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
 	return encode(requestFormat, &p.Request)
 }

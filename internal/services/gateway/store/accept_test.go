@@ -53,7 +53,7 @@ func TestAnOrderOrLedgerReferenceBelongsToOnePaymentAtATime(t *testing.T) {
 		referenced.Request.LedgerReference = "invoice 1"
 		for _, s := range []Submission{order(""), referenced} {
 			as := func(key string) Submission {
-				if s.Key = key + s.Route.String(); s.Request.Order != nil { // Its sender signs it anew.
+				if s.Key = key + s.Queue.String(); s.Request.Order != nil { // Its sender signs it anew.
 					s.Request.Order = new(*s.Request.Order)
 					s.Request.Order.ValidBefore++
 				}
@@ -64,10 +64,10 @@ func TestAnOrderOrLedgerReferenceBelongsToOnePaymentAtATime(t *testing.T) {
 
 			ok(f.Cancel(f.Context(), IDOf(as("a").Key)))
 			f.is(f.accept(as("b3"))[0].Err, nil)
-			f.judge(Verdict{Seq: f.queue(s.Route)[0]})
+			f.judge(Verdict{Seq: f.queue(s.Queue)[0]})
 			f.is(f.accept(as("c"))[0].Err, nil)
 
-			b := f.seal(s.Route, 1)
+			b := f.seal(s.Queue, 1)
 			f.record(b, payments.Succeeded, b.Members)
 			f.is(f.accept(as("d"))[0].Err, ErrReferenceInUse)
 		}

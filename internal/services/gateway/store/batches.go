@@ -51,13 +51,13 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 func (t *session) seal(b *Batch) error {
 	var link int64
 	if b.Link != (client.Link{}) {
-		if b.Link.Previous != t.state.chainEnd(b.Route.Source()) {
+		if b.Link.Previous != t.state.chainEnd(b.Queue.Source()) {
 			return ErrChanged
 		}
 		// A link is known by the batch that follows it. A ledger's last link thus stays known after its own batch is pruned.
 		link = short(b.Link.Previous[:])
-		t.setChainEnd(b.Route.Source(), b.Link.Hash())
-		if b.Route.Source() == Witness {
+		t.setChainEnd(b.Queue.Source(), b.Link.Hash())
+		if b.Queue.Source() == Witness {
 			if err := t.noteLink(t.state.LastBatch+1, b); err != nil {
 				return err
 			}
@@ -68,7 +68,7 @@ func (t *session) seal(b *Batch) error {
 	var changes []change
 	for i := range b.Members {
 		m := &b.Members[i]
-		if at := t.slot(m.Seq); !at.stage.isQueued() || at.route != b.Route {
+		if at := t.slot(m.Seq); !at.stage.isQueued() || at.queue != b.Queue {
 			return ErrChanged
 		}
 		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending || m.IsDoubted() {
@@ -159,17 +159,17 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 			next.Reason = m.Progress.Reason
 		}
 		if isNamed && m.IsFollowed() && !isSameProgress(m.Progress, next) {
-			next = t.doubtVoid(b.Route, next)
+			next = t.doubtVoid(b.Queue, next)
 			m.Progress, made = next, append(made, change{m.Seq, next})
-			if b.Route >= SponsoredDeposits && m.WasDelivered() {
-				delivered = append(delivered, claim{b.Route.Source(), m.Sender, m.Ref})
+			if b.Queue >= SponsoredDeposits && m.WasDelivered() {
+				delivered = append(delivered, claim{b.Queue.Source(), m.Sender, m.Ref})
 			}
 		}
 	}
 	if err := t.saveProgress(&b, made); err != nil {
 		return err
 	}
-	t.hastenRivals(b.Route, delivered)
+	t.hastenRivals(b.Queue, delivered)
 	return t.noteOrphans(orphans)
 }
 
@@ -323,7 +323,7 @@ func (t *session) batchAfter(side protocol.Side, hash client.LinkHash) (next int
 			return err
 		}
 		err := decode(batchFormat, body, &b)
-		if b.Route.Source() == side && b.Link.Previous == hash {
+		if b.Queue.Source() == side && b.Link.Previous == hash {
 			next = max(next, b.Number)
 		}
 		return err

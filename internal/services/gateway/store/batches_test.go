@@ -18,7 +18,7 @@ func playALife(f *fixture) {
 	f.equal(ok(f.OpenBatches(ctx, 0, 10)), []Batch{b})
 	f.equal([]any{f.get("1").Status, f.get("1").Ref}, []any{payments.Sending, b.Members[0].Ref})
 	f.is(errOf(f.Cancel(ctx, IDOf("1"))), ErrNotCancellable)
-	f.equal(ok(f.Backlog(ctx)).Routes[Deposits], RouteBacklog{
+	f.equal(ok(f.Backlog(ctx)).Queues[Deposits], QueueBacklog{
 		Queued: 1, QueuedAmount: 10 * protocol.Unit, Sending: 3, SendingAmount: 30 * protocol.Unit, Oldest: f.get("4").Created,
 	})
 
@@ -134,7 +134,7 @@ func TestAStaleDatabaseConfirmsNothing(t *testing.T) {
 
 func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 	onBoth(t, func(f *fixture) {
-		oldest := func() time.Time { return ok(f.Backlog(f.Context())).Routes[Deposits].Oldest }
+		oldest := func() time.Time { return ok(f.Backlog(f.Context())).Queues[Deposits].Oldest }
 		f.deposits(1, 2)
 		f.judge(Verdict{Seq: 1, Until: time.Unix(1, 0)})
 		f.is(f.term.Requeue(f.Context(), []int64{1}), nil)
@@ -145,7 +145,7 @@ func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 		b := f.seal(Deposits, 1_000)
 		f.is(f.term.Carried(f.Context(), b.Number, b.seqs()), nil)
 		f.equal(oldest(), time.Time{})
-		f.accept(order("of another route"))
+		f.accept(order("of another queue"))
 		f.deposits(0, 0)
 		f.equal(oldest(), f.get("0").Created)
 	})
@@ -154,7 +154,7 @@ func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 func TestAnInstantPaymentThatIsPrunedIsNotQueuedAgain(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		pruned := deposit("pruned")
-		pruned.Route = Instant
+		pruned.Queue = Instant
 		f.accept(pruned)
 		b := f.plan(Instant, 1)
 		b.Link = client.NewLink(client.LinkHash{})
@@ -162,7 +162,7 @@ func TestAnInstantPaymentThatIsPrunedIsNotQueuedAgain(t *testing.T) {
 		f.record(b, payments.Succeeded, b.Members)
 		f.is(f.Prune(f.Context(), -time.Hour), nil)
 		f.is(f.term.Carried(f.Context(), b.Number, b.seqs()), nil)
-		f.equal(ok(f.Backlog(f.Context())).Routes[Deposits].Queued, int64(0))
+		f.equal(ok(f.Backlog(f.Context())).Queues[Deposits].Queued, int64(0))
 		f.equal(len(f.queue(Instant)), 0)
 	})
 }

@@ -38,7 +38,7 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		f.equal(ok(ok(migrated.LeaseFeed(ctx, "books", "replica", time.Minute)).Begin(ctx, 10)), events[1:])
 		batches := ok(replicaOf(f, f.location).BatchesAround(ctx, transfer.Period{From: time.Now(), To: time.Now()}))
 		f.equal(ok(migrated.Entries(ctx, batches)), []Entry{{
-			Movement: Movement{Route: Deposits, Status: payments.Sent, SentIn: 20}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},
+			Movement: Movement{Queue: Deposits, Status: payments.Sent, SentIn: 20}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},
 		}})
 	})
 }

@@ -20,10 +20,10 @@ type claim struct {
 
 func (s *Store) claimOf(p Payment) claim {
 	if order := p.Request.Order; order != nil {
-		return claim{p.Route.Source(), order.From, order.Ref()}
+		return claim{p.Queue.Source(), order.From, order.Ref()}
 	}
 	if p.Request.LedgerReference != "" {
-		return claim{p.Route.Source(), s.treasury, client.Order{Reference: p.Request.LedgerReference}.Ref()}
+		return claim{p.Queue.Source(), s.treasury, client.Order{Reference: p.Request.LedgerReference}.Ref()}
 	}
 	return claim{}
 }
@@ -35,12 +35,12 @@ func (c claim) short() int64 {
 	return shortOfText(string(slices.Concat([]byte{byte(c.side)}, c.sender[:], c.ref[:])))
 }
 
-// contested returns the claims under which a route's payment can have rivals. A deposit of the treasury can be paid on either ledger.
-func (c claim) contested(route Route) []claim {
+// contested returns the claims under which a queue's payment can have rivals. A deposit of the treasury can be paid on either ledger.
+func (c claim) contested(queue Queue) []claim {
 	switch {
 	case c == claim{}:
 		return nil
-	case route == Deposits || route == Instant:
+	case queue == Deposits || queue == Instant:
 		return []claim{c, {c.side.Other(), c.sender, c.ref}}
 	}
 	return []claim{c}
@@ -51,9 +51,9 @@ type claimants map[claim][]Payment
 
 // rivalsOf returns the other payments that have a payment's reference on its ledger, or in its direction.
 func (all claimants) rivalsOf(p Payment, own claim) (rivals []Payment) {
-	for _, contested := range own.contested(p.Route) {
+	for _, contested := range own.contested(p.Queue) {
 		for _, other := range all[contested] {
-			if other.ID != p.ID && (contested == own || other.Route.direction() == p.Route.direction()) {
+			if other.ID != p.ID && (contested == own || other.Queue.direction() == p.Queue.direction()) {
 				rivals = append(rivals, other)
 			}
 		}
@@ -133,8 +133,8 @@ func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Hol
 
 // hastenRivals makes the deferred orders due whose references have been delivered. Only the note of a rival's end tells a recovery
 // that the transfer is not that one's.
-func (t *session) hastenRivals(route Route, delivered []claim) {
-	if len(delivered) > 0 && t.state.Routes[route].Deferred > 0 {
+func (t *session) hastenRivals(queue Queue, delivered []claim) {
+	if len(delivered) > 0 && t.state.Queues[queue].Deferred > 0 {
 		t.exec("UPDATE gateway_verdicts SET due = 1 WHERE due > 1 AND seq IN (SELECT seq FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0)",
 			mapped(delivered, claim.short))
 	}

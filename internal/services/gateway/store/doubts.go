@@ -76,8 +76,8 @@ func (t *session) withoutDoubted(seqs []int64) ([]int64, error) {
 }
 
 // doubtVoid puts a void in doubt if its transfer is older than a loss of data. A copy that a repair voids is often that of a payment which had succeeded.
-func (t *session) doubtVoid(route Route, next payments.Progress) payments.Progress {
-	if next.Status != payments.Voided || next.Source.Block > t.state.CutBlocks[route.Source()] {
+func (t *session) doubtVoid(queue Queue, next payments.Progress) payments.Progress {
+	if next.Status != payments.Voided || next.Source.Block > t.state.CutBlocks[queue.Source()] {
 		return next
 	}
 	next.Status = payments.Sent
@@ -208,7 +208,7 @@ func (s *Store) Settle(ctx context.Context, number int64, decided map[int64]paym
 				return fmt.Errorf("a payment that has ended as %s cannot become %s", m.Progress.Status, next.Status)
 			case next.Status != payments.Queued:
 				ended = append(ended, m.Seq)
-			case b.Route >= SponsoredDeposits:
+			case b.Queue >= SponsoredDeposits:
 				withheld = append(withheld, Verdict{Seq: m.Seq, Reason: SettledUnpaid, Until: timeOf(t.now)})
 			}
 			m.Progress = decided[m.Seq]

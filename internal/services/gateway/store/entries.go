@@ -12,10 +12,10 @@ import (
 
 // Movement is all that a statement needs to know of a payment that is in a block, except its amount.
 type Movement struct {
-	Route        Route
+	Queue        Queue
 	IsToTreasury bool
 	Status       payments.Status // Sent, Owed, Succeeded, Refunded or Voided
-	SentIn       uint64          // a block of the route's source
+	SentIn       uint64          // a block of the queue's source
 	EndedIn      uint64          // the block of EndsOn in which it got any other status than Sent
 }
 
@@ -24,10 +24,10 @@ func (m Movement) EndsOn() protocol.Side {
 	switch {
 	case m.Status == payments.Refunded || m.Status == payments.Owed:
 		return protocol.Ashgrove
-	case m.Route == Instant:
+	case m.Queue == Instant:
 		return protocol.Brindle
 	}
-	return m.Route.Source().Other()
+	return m.Queue.Source().Other()
 }
 
 // Entry sums the members of a batch that have moved alike. Entries outlive their batch and its payments.
@@ -40,7 +40,7 @@ type Entry struct {
 // movementOf also says whether statements count a member.
 func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	p := &m.Progress
-	moved := Movement{b.Route, m.Recipient == t.store.treasury, p.Status, p.Source.Block, p.Destination.Block}
+	moved := Movement{b.Queue, m.Recipient == t.store.treasury, p.Status, p.Source.Block, p.Destination.Block}
 	if p.Status == payments.Sent || p.Status == payments.Delivered { // A delivery that is not final is in no statement yet.
 		moved.Status, moved.EndedIn = payments.Sent, 0
 	} else if p.Status == payments.Voided {

@@ -76,14 +76,14 @@ func random(size int) []byte {
 
 func deposit(key string) Submission {
 	id := IDOf(key)
-	return Submission{Payment: Payment{Key: key, Route: Deposits, Caller: "app", Request: payments.Request{
+	return Submission{Payment: Payment{Key: key, Queue: Deposits, Caller: "app", Request: payments.Request{
 		Recipient: common.Address(append(id[:], id[:]...)), Amount: 10 * protocol.Unit,
 	}}}
 }
 
 func order(key string) Submission {
 	customer := common.Address(random(20))
-	return Submission{Gas: 10_000, Payment: Payment{Key: key, Route: SponsoredBurns, Caller: "app", Request: payments.Request{Order: &client.Authorization{
+	return Submission{Gas: 10_000, Payment: Payment{Key: key, Queue: SponsoredBurns, Caller: "app", Request: payments.Request{Order: &client.Authorization{
 		Order: client.Order{Direction: protocol.Payouts, To: customer, Amount: 7 * protocol.Unit, Numbered: transfer.Numbered{Series: transfer.WindowSeries, Number: 1}},
 		From:  customer, ValidBefore: 1_800_000_000, Bridge: common.Address{1}, Signature: random(65),
 	}}}}
@@ -104,14 +104,14 @@ func (f *fixture) deposits(first, last int) {
 
 func (f *fixture) get(key string) payments.Payment { return ok(f.Get(f.Context(), IDOf(key))) }
 
-func (f *fixture) queue(route Route) []int64 {
-	return seqsOf(ok(f.term.Queued(f.Context(), route, 10_000)))
+func (f *fixture) queue(queue Queue) []int64 {
+	return seqsOf(ok(f.term.Queued(f.Context(), queue, 10_000)))
 }
 
 // plan makes a batch of the head of a queue.
-func (f *fixture) plan(route Route, limit int) Batch {
-	b := Batch{Route: route, After: 9}
-	for _, p := range ok(f.term.Queued(f.Context(), route, limit)) {
+func (f *fixture) plan(queue Queue, limit int) Batch {
+	b := Batch{Queue: queue, After: 9}
+	for _, p := range ok(f.term.Queued(f.Context(), queue, limit)) {
 		shown := f.present(p, f.claimOf(p).ref, payments.Progress{})
 		m := Member{Seq: p.Seq, Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref}
 		if m.Ref == (common.Hash{}) {
@@ -119,16 +119,16 @@ func (f *fixture) plan(route Route, limit int) Batch {
 		}
 		b.Members = append(b.Members, m)
 	}
-	if route == Deposits && len(b.Members) > 0 {
-		b.Link = client.Link{Previous: ok(f.ChainEnd(f.Context(), route.Source())), ID: common.Hash(random(32))}
+	if queue == Deposits && len(b.Members) > 0 {
+		b.Link = client.Link{Previous: ok(f.ChainEnd(f.Context(), queue.Source())), ID: common.Hash(random(32))}
 	}
 	return b
 }
 
 func (f *fixture) trySeal(b Batch) error { return errOf(f.term.Seal(f.Context(), []Batch{b}, nil)) }
 
-func (f *fixture) seal(route Route, limit int) Batch {
-	return ok(f.term.Seal(f.Context(), []Batch{f.plan(route, limit)}, nil))[0]
+func (f *fixture) seal(queue Queue, limit int) Batch {
+	return ok(f.term.Seal(f.Context(), []Batch{f.plan(queue, limit)}, nil))[0]
 }
 
 func (f *fixture) judge(verdicts ...Verdict) { ok(f.term.Seal(f.Context(), nil, verdicts)) }

@@ -16,23 +16,23 @@ import (
 // paymentFormat leaves out Seq and Created, which are columns, and the ID, which follows from the Key.
 func paymentFormat(c *coder, p *Payment) {
 	text(c, &p.Key)
-	flaggedRoute(c, &p.Route, &p.HasOwnID) // Rows of schemas up to 12 may have the next flag set, so it is not free.
+	flaggedQueue(c, &p.Queue, &p.HasOwnID) // Rows of schemas up to 12 may have the next flag set, so it is not free.
 	text(c, &p.Caller)
 	c.flag(&p.IsRefill)
 	requestFormat(c, &p.Request)
 }
 
-// flaggedRoute codes a route and up to four flags in one byte. Rows of schemas 1 and 2 have the route alone.
-func flaggedRoute(c *coder, route *Route, flags ...*bool) {
-	const firstFlag, routeBits Route = 0x40, 0x07
-	all := *route
+// flaggedQueue codes a queue and up to four flags in one byte. Rows of schemas 1 and 2 have the queue alone.
+func flaggedQueue(c *coder, queue *Queue, flags ...*bool) {
+	const firstFlag, routeBits Queue = 0x40, 0x07
+	all := *queue
 	for i, isSet := range flags {
 		if *isSet {
 			all |= firstFlag >> i
 		}
 	}
 	if number(c, &all); c.isReading {
-		*route = all & routeBits
+		*queue = all & routeBits
 		for i, isSet := range flags {
 			*isSet = all&(firstFlag>>i) != 0
 		}
@@ -79,7 +79,7 @@ func orderFormat(c *coder, a *client.Authorization) {
 func batchFormat(c *coder, b *Batch) {
 	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != client.Tag{} })
 	hasNotes := len(b.Notes) > 0
-	if flaggedRoute(c, &b.Route, &hasTails, &hasNotes); hasNotes {
+	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes); hasNotes {
 		text(c, &b.Notes)
 	}
 	c.array(b.Link.Previous[:])
@@ -201,7 +201,7 @@ func reasonFormat(c *coder, r *payments.Reason) {
 
 func entriesFormat(c *coder, entries *[]Entry) {
 	list(c, entries, func(e *Entry) {
-		number(c, &e.Route)
+		number(c, &e.Queue)
 		c.flag(&e.IsToTreasury)
 		text(c, &e.Status)
 		number(c, &e.SentIn)
@@ -244,7 +244,7 @@ func slotsFormat(c *coder, slots *[pageSize]slot) {
 	for i := range slots {
 		s := &slots[i]
 		if number(c, &s.stage); s.stage != vacant {
-			number(c, &s.route)
+			number(c, &s.queue)
 			c.flag(&s.isRefill)
 			number(c, &s.amount)
 			near(c, &s.batch, &batch)

@@ -41,7 +41,7 @@ func fill(v reflect.Value, next *int) {
 	case reflect.Bool:
 		v.SetBool(true)
 	case reflect.Uint8:
-		if v.SetUint(uint64(*next%255 + 1)); v.Type() == reflect.TypeFor[Route]() {
+		if v.SetUint(uint64(*next%255 + 1)); v.Type() == reflect.TypeFor[Queue]() {
 			v.SetUint(uint64(SponsoredBurns))
 		}
 	default:

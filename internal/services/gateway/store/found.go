@@ -15,7 +15,7 @@ import (
 
 // Likeness is all that a ledger shows of which request a payment of the treasury was for.
 type Likeness struct {
-	Route     Route
+	Queue     Queue
 	Tag       client.Tag
 	Tail      client.Tag // or zero, if the payment was accepted under schema 1 or 2
 	Recipient common.Address
@@ -32,13 +32,13 @@ type Found struct {
 
 // FoundOf returns a payment of the treasury's chain on a ledger as a Found.
 func FoundOf(side protocol.Side, p client.TaggedPayment) Found {
-	route := Deposits
+	queue := Deposits
 	if p.Instant {
-		route = Instant
+		queue = Instant
 	} else if side == protocol.Brindle {
-		route = Burns
+		queue = Burns
 	}
-	likeness := Likeness{Route: route, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
+	likeness := Likeness{Queue: queue, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
 	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
 		likeness.Text = p.Ref
 	}
@@ -47,7 +47,7 @@ func FoundOf(side protocol.Side, p client.TaggedPayment) Found {
 
 func likenessFormat(c *coder, l *Likeness) {
 	hasTail := l.Tail != client.Tag{}
-	flaggedRoute(c, &l.Route, &hasTail)
+	flaggedQueue(c, &l.Queue, &hasTail)
 	if c.array(l.Tag[:]); hasTail {
 		c.array(l.Tail[:])
 	}
@@ -63,7 +63,7 @@ func foundFormat(c *coder, f *Found) {
 }
 
 func (p Payment) likeness() Likeness {
-	l := Likeness{Route: p.Route, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
+	l := Likeness{Queue: p.Queue, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
 	if p.Request.LedgerReference != "" {
 		l.Text = client.Text(p.Request.LedgerReference).Ref()
 	}
@@ -124,7 +124,7 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
 		c.takeAsRetry(isCertain)
 	case isCertain:
-		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
+		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Queue.Source().Title(), f.Block)
 	default:
 		c.Refusal = f.doubt()
 	}
@@ -143,7 +143,7 @@ func (p Payment) errRespelled() error {
 // doubt refuses a key that has the tag of a payment without a tail.
 func (f Found) doubt() error {
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
-		ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
+		ErrConflict, f.Amount, f.Recipient, f.Queue.Source().Title(), f.Block)
 }
 
 func (p Payment) respelled() Payment {
@@ -284,9 +284,9 @@ func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, re
 		}
 		found[f.Tag] = slices.DeleteFunc(found[f.Tag], func(other Found) bool { return other == f })
 		t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1) AND ref = $2", f.places(), shortOfText(string(f.Ref[:])))
-		i := slices.IndexFunc(batches, func(b Batch) bool { return b.Route == f.Route && b.After == f.Block-1 })
+		i := slices.IndexFunc(batches, func(b Batch) bool { return b.Queue == f.Queue && b.After == f.Block-1 })
 		if i < 0 {
-			i, batches = len(batches), append(batches, Batch{Route: f.Route, After: f.Block - 1, IsCarried: true})
+			i, batches = len(batches), append(batches, Batch{Queue: f.Queue, After: f.Block - 1, IsCarried: true})
 		}
 		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref}
 		batches[i].Members = append(batches[i].Members, member)

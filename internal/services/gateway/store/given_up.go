@@ -70,13 +70,13 @@ func (t *session) restate(made []change) {
 	for i := range made {
 		at := t.slot(made[i].seq)
 		t.setSlot(made[i].seq, at) // Its retention counts from this event.
-		rows = append(rows, row{[]int64{made[i].seq, 0, int64(at.route)}, encodeRow(reasonFormat, &made[i].Reason)})
+		rows = append(rows, row{[]int64{made[i].seq, 0, int64(at.queue)}, encodeRow(reasonFormat, &made[i].Reason)})
 	}
 	t.saveVerdicts(rows)
 	t.appendEvents(noBatch, made)
 }
 
-// givenUpDoubts returns some such payments by their routes, as if each route's were a batch. Their slots are loaded.
+// givenUpDoubts returns some such payments by their queues, as if each queue's were a batch. Their slots are loaded.
 func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 	stored, err := t.payments(seqs)
 	if err != nil {
@@ -84,9 +84,9 @@ func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 	}
 	shown, err := t.describe(stored)
 	for i := range shown {
-		at := slices.IndexFunc(all, func(one Doubted) bool { return one.Route == stored[i].Route })
+		at := slices.IndexFunc(all, func(one Doubted) bool { return one.Queue == stored[i].Queue })
 		if at < 0 {
-			at, all = len(all), append(all, Doubted{Batch: Batch{Number: noBatch, Route: stored[i].Route, IsCarried: true}})
+			at, all = len(all), append(all, Doubted{Batch: Batch{Number: noBatch, Queue: stored[i].Queue, IsCarried: true}})
 		}
 		one, p := &all[at], &shown[i]
 		one.Members = append(one.Members, Member{Seq: seqs[i], Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Ref: p.Ref, Progress: p.Progress})

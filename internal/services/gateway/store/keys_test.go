@@ -63,9 +63,9 @@ func TestAKeyIsTheSameWithAndWithoutQuotes(t *testing.T) {
 	})
 }
 
-func invoice(key string, route Route, text string) Submission {
+func invoice(key string, queue Queue, text string) Submission {
 	s := deposit(key)
-	s.Route, s.Request.LedgerReference = route, text
+	s.Queue, s.Request.LedgerReference = queue, text
 	return s
 }
 

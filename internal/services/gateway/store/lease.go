@@ -82,8 +82,8 @@ const dispatching = "dispatch"
 // Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
 type Term struct {
 	holder
-	// heads has what Queued last returned for each route, so that a payment that waits is read once.
-	heads [len(Routes)]atomic.Pointer[queueHead]
+	// heads has what Queued last returned for each queue, so that a payment that waits is read once.
+	heads [len(Queues)]atomic.Pointer[queueHead]
 	// hasFound says whether gateway_found had rows at that time.
 	hasFound        atomic.Bool
 	followsRecovery atomic.Bool
@@ -111,7 +111,7 @@ type queueHead struct {
 func (term *Term) Renew(ctx context.Context) error { return term.write(ctx, term.checkHistory) }
 
 func (term *Term) checkHistory(t *session) error {
-	return t.checkHistory(mapped(Routes[:], func(route Route) *queueHead { return term.heads[route].Load() })...)
+	return t.checkHistory(mapped(Queues[:], func(queue Queue) *queueHead { return term.heads[queue].Load() })...)
 }
 
 // checkHistory ends a term that has read payments which the database has since lost.

@@ -86,7 +86,7 @@ func (t *session) addEnding(f Filter, within span, seqs []int64, next int64) ([]
 		next = held[len(held)-1]
 	}
 	seqs = append(seqs, slices.DeleteFunc(held, func(seq int64) bool {
-		return !t.slot(seq).stage.isUnpaid() || f.Direction != "" && f.Direction != t.slot(seq).route.direction()
+		return !t.slot(seq).stage.isUnpaid() || f.Direction != "" && f.Direction != t.slot(seq).queue.direction()
 	})...)
 	slices.SortFunc(seqs, f.compare)
 	return slices.DeleteFunc(seqs, func(seq int64) bool { return next != 0 && f.compare(seq, next) > 0 }), next, nil
@@ -103,9 +103,9 @@ func (f Filter) compare(a, b int64) int {
 // kinds returns the kinds of slot that the filter selects.
 func (f Filter) kinds() (kinds int64) {
 	for at := queued; at <= cancelled; at++ {
-		for _, route := range Routes {
-			if (f.Status == "" || f.Status == statuses[at]) && (f.Direction == "" || f.Direction == route.direction()) {
-				kinds |= kind(at, route)
+		for _, queue := range Queues {
+			if (f.Status == "" || f.Status == statuses[at]) && (f.Direction == "" || f.Direction == queue.direction()) {
+				kinds |= kind(at, queue)
 			}
 		}
 	}
@@ -163,7 +163,7 @@ func (t *session) searchReference(f Filter, within span) (seqs []int64, next int
 		next = seqs[most-1]
 	}
 	kinds := f.kinds()
-	return slices.DeleteFunc(seqs, func(seq int64) bool { return kinds&kind(t.slot(seq).stage, t.slot(seq).route) == 0 }), next, err
+	return slices.DeleteFunc(seqs, func(seq int64) bool { return kinds&kind(t.slot(seq).stage, t.slot(seq).queue) == 0 }), next, err
 }
 
 // searchPages is searchReference for a filter with no reference.
@@ -205,7 +205,7 @@ func (t *session) searchStretch(f Filter, within stretch) (seqs []int64, next in
 		pages, err = t.selectPages("number = ANY($1)", part)
 		for _, p := range pages {
 			for seq, s := range p.all() {
-				if within.first <= seq && seq <= within.last && kinds&kind(s.stage, s.route) != 0 {
+				if within.first <= seq && seq <= within.last && kinds&kind(s.stage, s.queue) != 0 {
 					seqs = append(seqs, seq)
 				}
 			}

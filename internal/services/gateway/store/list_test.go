@@ -21,8 +21,8 @@ func TestEveryFilterListsWhatMatchesIt(t *testing.T) {
 		}
 		f.accept(submissions...)
 		f.judge(Verdict{Seq: 2}, Verdict{Seq: 599}, Verdict{Seq: 128, Until: time.Now().Add(time.Hour)})
-		for _, route := range []Route{Deposits, SponsoredBurns} {
-			b := f.seal(route, 150)
+		for _, queue := range []Queue{Deposits, SponsoredBurns} {
+			b := f.seal(queue, 150)
 			f.record(b, payments.Succeeded, b.Members[:90])
 		}
 		all := mapped(f.accept(submissions...), func(a Acceptance) payments.Payment { return a.Payment })
@@ -105,7 +105,7 @@ func TestAPaymentThatIsEndingIsListedAsQueued(t *testing.T) {
 func TestAListFindsALedgerReferenceOnEitherLedger(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		first, second, other := deposit("first"), deposit("second"), deposit("other")
-		first.Request.LedgerReference, second.Request.LedgerReference, second.Route = "wage", "wage", Burns
+		first.Request.LedgerReference, second.Request.LedgerReference, second.Queue = "wage", "wage", Burns
 		other.Request.Reference, other.Request.LedgerReference = "wage", "rent"
 		f.accept(first, second, other)
 		keys := func(filter Filter) []string {

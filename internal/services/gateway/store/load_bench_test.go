@@ -127,11 +127,11 @@ func playLoad(b *testing.B, rate int, retention time.Duration, locations ...stri
 	b.ReportMetric(float64(leader.logged()-loggedBefore)/float64(b.N), "wal-B/op")
 }
 
-// dispatch seals a route's queue twice a second, and moves all its open batches one step every 4 seconds.
-func (f *fixture) dispatch(ctx context.Context, route Route) {
+// dispatch seals a queue twice a second, and moves all its open batches one step every 4 seconds.
+func (f *fixture) dispatch(ctx context.Context, queue Queue) {
 	var open [3][]Batch
 	for tick := 1; service.Sleep(ctx, 50*time.Millisecond); tick++ {
-		for b := f.plan(route, 1_000); len(b.Members) == 1_000 || len(b.Members) > 50 && tick%10 == 0; b = f.plan(route, 1_000) {
+		for b := f.plan(queue, 1_000); len(b.Members) == 1_000 || len(b.Members) > 50 && tick%10 == 0; b = f.plan(queue, 1_000) {
 			open[0] = append(open[0], ok(f.term.Seal(f.Context(), []Batch{b}, nil))...)
 		}
 		if tick%80 != 0 {

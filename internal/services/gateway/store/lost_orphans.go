@@ -32,7 +32,7 @@ func (s *Store) KnownSince(ctx context.Context) (time.Time, error) {
 		if err != nil {
 			return none, err
 		}
-		i := slices.IndexFunc(seqs, func(seq int64) bool { at := t.slot(seq); return at.batch != 0 && at.route < SponsoredDeposits })
+		i := slices.IndexFunc(seqs, func(seq int64) bool { at := t.slot(seq); return at.batch != 0 && at.queue < SponsoredDeposits })
 		if i < 0 {
 			return none, nil
 		}
@@ -54,13 +54,13 @@ func (s *Store) LostOrphans(ctx context.Context, side protocol.Side, orphans []c
 		left.passOverEnded(side, b.Members)
 		return true
 	})
-	route := Deposits
+	queue := Deposits
 	if side == protocol.Brindle {
-		route = Burns
+		queue = Burns
 	}
 	for _, alike := range left {
 		for _, o := range alike {
-			lost = append(lost, Found{Likeness: Likeness{Route: route, Recipient: o.To, Amount: o.Amount}, Ref: o.Tx})
+			lost = append(lost, Found{Likeness: Likeness{Queue: queue, Recipient: o.To, Amount: o.Amount}, Ref: o.Tx})
 		}
 	}
 	return lost, err
@@ -85,7 +85,7 @@ func (s *Store) SaveLostOrphans(ctx context.Context, lost []Found, areAll bool) 
 
 // keyless is a likeness as a repair shows it.
 func (l Likeness) keyless() Likeness {
-	return Likeness{Route: l.Route, Recipient: l.Recipient, Amount: l.Amount}
+	return Likeness{Queue: l.Queue, Recipient: l.Recipient, Amount: l.Amount}
 }
 
 func (l Likeness) keylessPlace() int64 {
@@ -118,7 +118,7 @@ func (lost lostOrphans) doubt(p Payment) error {
 		return nil
 	}
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s transaction %v, which a deep reorg and a loss of data have erased; "+
-		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, p.Route.Source().Other().Title(), tx, NewSinceAdvice)
+		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, p.Queue.Source().Other().Title(), tx, NewSinceAdvice)
 }
 
 // check passes a candidate that would not be sent, since the ledger or its note shows how it ended.

@@ -12,27 +12,27 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// Route is a way to pay. Each has its own queue, and a batch has payments of one.
-type Route uint8
+// Queue is a way to pay. Each has its own waiting payments, and a batch has payments of one.
+type Queue uint8
 
-// The routes. Their numbers are stored.
+// The queues. Their numbers are stored.
 const (
-	Deposits Route = iota
+	Deposits Queue = iota
 	Burns
 	Instant
 	SponsoredDeposits
 	SponsoredBurns
 )
 
-// Routes lists them all.
-var Routes = [...]Route{Deposits, Burns, Instant, SponsoredDeposits, SponsoredBurns}
+// Queues lists them all.
+var Queues = [...]Queue{Deposits, Burns, Instant, SponsoredDeposits, SponsoredBurns}
 
-func (r Route) String() string {
+func (r Queue) String() string {
 	return [...]string{"deposits", "burns", "instant", "sponsored_deposits", "sponsored_burns"}[r]
 }
 
-// Source is the ledger on which the route's batches run.
-func (r Route) Source() protocol.Side {
+// Source is the ledger on which the queue's batches run.
+func (r Queue) Source() protocol.Side {
 	if r == Deposits || r == SponsoredDeposits {
 		return protocol.Ashgrove
 	}
@@ -44,7 +44,7 @@ type Payment struct {
 	Seq      int64 // its place in the order of arrival
 	ID       ID
 	Key      string
-	Route    Route
+	Queue    Queue
 	Request  payments.Request
 	Caller   string // the name of the API key
 	Created  time.Time
@@ -71,7 +71,7 @@ type Member struct {
 // Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.
 type Batch struct {
 	Number int64 // its place in the order of sealing
-	Route  Route
+	Queue  Queue
 	// Link is its place in the treasury's chain. It is zero for customers' orders, and for payments that were found already made.
 	Link client.Link
 	// After is a block of the source, up to which none of the members was paid. In a linked batch it is a final one.

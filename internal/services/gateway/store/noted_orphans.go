@@ -55,7 +55,7 @@ func (t *session) askForNotes(seqs []int64) {
 
 // textMark is 8 bytes of a hash of a payment's direction and ledger reference.
 func (p Payment) textMark() []byte {
-	sum := sha256.Sum256([]byte(string(p.Route.direction()) + " " + p.Request.LedgerReference))
+	sum := sha256.Sum256([]byte(string(p.Queue.direction()) + " " + p.Request.LedgerReference))
 	return sum[:8]
 }
 
@@ -64,7 +64,7 @@ func (p Payment) textMark() []byte {
 func (t *session) orphanFates(stored []Payment) (map[int64]fate, error) {
 	var places []place
 	for _, seq := range seqsOf(stored) {
-		if at := t.slot(seq); at.stage == voided || at.route < SponsoredDeposits && slices.Contains([]stage{succeeded, refunded}, at.stage) {
+		if at := t.slot(seq); at.stage == voided || at.queue < SponsoredDeposits && slices.Contains([]stage{succeeded, refunded}, at.stage) {
 			places = append(places, place{at.batch, seq})
 		}
 	}
@@ -100,5 +100,5 @@ func (t *session) sealAlone(p Payment, end payments.Progress) error {
 	shown := t.store.present(p, t.store.claimOf(p).ref, end)
 	member := Member{Seq: p.Seq, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: end}
 	t.deleteVerdicts([]int64{p.Seq})
-	return t.seal(&Batch{Route: p.Route, IsCarried: true, Members: []Member{member}})
+	return t.seal(&Batch{Queue: p.Queue, IsCarried: true, Members: []Member{member}})
 }

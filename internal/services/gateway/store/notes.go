@@ -180,7 +180,7 @@ func (t *session) notesFor(seqs []int64, asking int) (notes []byte, _ error) {
 	}
 	for i := range stored {
 		was, at := fates[seqs[i]], t.slot(seqs[i])
-		if was == wasAccepted && i < asking && at.route >= SponsoredDeposits && at.batch != 0 {
+		if was == wasAccepted && i < asking && at.queue >= SponsoredDeposits && at.batch != 0 {
 			was = wasFoundPaid
 		}
 		one := noteOf(stored[i], was)
@@ -202,7 +202,7 @@ func (t *session) takeUnnoted(most int) (orders []int64, err error) {
 		}
 		for i := 0; i < len(seqs) && len(orders) < most; i++ {
 			at := t.slot(seqs[i])
-			if *next += step; at.route >= SponsoredDeposits || next == &left.Old && at.stage.isUnpaid() {
+			if *next += step; at.queue >= SponsoredDeposits || next == &left.Old && at.stage.isUnpaid() {
 				orders = append(orders, seqs[i])
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 func (f *fixture) sealEmpty() Batch {
-	empty := Batch{Route: Instant, Link: client.NewLink(ok(f.ChainEnd(f.Context(), Witness)))}
+	empty := Batch{Queue: Instant, Link: client.NewLink(ok(f.ChainEnd(f.Context(), Witness)))}
 	return ok(f.term.Seal(f.Context(), []Batch{empty}, nil))[0]
 }
 

@@ -74,7 +74,7 @@ func (s *Store) firstUncarried(ctx context.Context, side protocol.Side) (int64, 
 			return math.MaxInt64, err
 		}
 		for _, head := range page {
-			if after = head.Number; !head.IsCarried && head.Route < SponsoredDeposits && head.Route.Source() == side {
+			if after = head.Number; !head.IsCarried && head.Queue < SponsoredDeposits && head.Queue.Source() == side {
 				return head.Number, nil
 			}
 		}
@@ -113,7 +113,7 @@ func (s *Store) doubtLike(ctx context.Context, b Batch, paid PaidOrphans, isDrop
 	changes := map[int64]payments.Progress{}
 	for i := range b.Members {
 		m := &b.Members[i]
-		if doubt, isLike := paid.Doubt(b.Route, m); isLike && m.IsFollowed() && isDropped(m) {
+		if doubt, isLike := paid.Doubt(b.Queue, m); isLike && m.IsFollowed() && isDropped(m) {
 			changes[m.Seq] = doubt
 		}
 	}
@@ -124,8 +124,8 @@ func (s *Store) doubtLike(ctx context.Context, b Batch, paid PaidOrphans, isDrop
 }
 
 // Doubt returns the progress of a member that its source lacks, if it is like any of the orphans. No ledger says which payment an orphan was.
-func (paid PaidOrphans) Doubt(route Route, m *Member) (doubt payments.Progress, isLike bool) {
-	alike := paid.Like(route, m)
+func (paid PaidOrphans) Doubt(queue Queue, m *Member) (doubt payments.Progress, isLike bool) {
+	alike := paid.Like(queue, m)
 	if len(alike) == 0 {
 		return doubt, false
 	}
@@ -137,8 +137,8 @@ func (paid PaidOrphans) Doubt(route Route, m *Member) (doubt payments.Progress, 
 }
 
 // Like returns the orphans that have a member's sender, recipient and amount.
-func (paid PaidOrphans) Like(route Route, m *Member) []client.Orphan {
-	return paid[likeOf(route.Source(), m)]
+func (paid PaidOrphans) Like(queue Queue, m *Member) []client.Orphan {
+	return paid[likeOf(queue.Source(), m)]
 }
 
 // walkCrossing visits the batches whose payments cross the bridge from a ledger, from a number on, until visit returns false.
@@ -151,7 +151,7 @@ func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int
 			}
 			return t.batch(next[0])
 		})
-		if err != nil || b.Number == 0 || b.Route.Source() == side && b.Route != Instant && !visit(b) {
+		if err != nil || b.Number == 0 || b.Queue.Source() == side && b.Queue != Instant && !visit(b) {
 			return err
 		}
 		number = b.Number + 1

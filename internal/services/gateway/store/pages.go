@@ -48,14 +48,14 @@ func (s stage) isProvisional() bool { return s.isOnLedger() && !s.hasEnded() }
 // slot says where one payment is.
 type slot struct {
 	stage    stage
-	route    Route
+	queue    Queue
 	isRefill bool
 	amount   protocol.Amount
 	batch    int64 // or 0
 }
 
-// kind is a bit of its own for each pair of a stage and a route.
-func kind(s stage, route Route) int64 { return 1 << (int(s)*len(Routes) + int(route)) }
+// kind is a bit of its own for each pair of a stage and a queue.
+func kind(s stage, queue Queue) int64 { return 1 << (int(s)*len(Queues) + int(queue)) }
 
 // page holds the slots of consecutive payments in one row, so that moving a batch rewrites a few rows. Pages are also the queues,
 // and the index of lists.
@@ -143,8 +143,8 @@ func (t *session) setSlot(seq int64, s slot) {
 		t.pages[p.number] = p
 	}
 	old := p.slots[seq%pageSize]
-	if route := &t.state.Routes[s.route]; s.stage == queued && old.stage > queued {
-		route.Returned = max(route.Returned, seq)
+	if queue := &t.state.Queues[s.queue]; s.stage == queued && old.stage > queued {
+		queue.Returned = max(queue.Returned, seq)
 	}
 	t.state.count(old, -1)
 	t.state.count(s, 1)
@@ -154,17 +154,17 @@ func (t *session) setSlot(seq int64, s slot) {
 }
 
 func (s *state) count(one slot, sign int64) {
-	route, amount := &s.Routes[one.route], protocol.Amount(sign)*one.amount
+	queue, amount := &s.Queues[one.queue], protocol.Amount(sign)*one.amount
 	if one.stage.isQueued() {
-		route.Queued += sign
-		route.QueuedAmount += amount
+		queue.Queued += sign
+		queue.QueuedAmount += amount
 	}
 	if one.stage == deferred {
-		route.Deferred += sign
+		queue.Deferred += sign
 	}
 	if one.stage == sending {
-		route.Sending += sign
-		route.SendingAmount += amount
+		queue.Sending += sign
+		queue.SendingAmount += amount
 	}
 	if one.isRefill && one.stage != vacant && one.stage < delivered {
 		s.Refills += amount
@@ -181,10 +181,10 @@ func (t *session) savePages() {
 		var queues, kinds int64
 		for _, s := range p.all() {
 			if s.stage != vacant {
-				kinds |= kind(s.stage, s.route)
+				kinds |= kind(s.stage, s.queue)
 			}
 			if s.stage == queued {
-				queues |= 1 << s.route
+				queues |= 1 << s.queue
 			}
 		}
 		if kinds == 0 {

@@ -154,7 +154,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
 		if member, isBatched := members[p.Seq]; isBatched {
-			if why := t.state.Routes[p.Route].Waiting; member.Progress.Status == payments.Sending && (why.Code == LedgerBusy || why.Code == LedgerUnreachable) {
+			if why := t.state.Queues[p.Queue].Waiting; member.Progress.Status == payments.Sending && (why.Code == LedgerBusy || why.Code == LedgerUnreachable) {
 				member.Progress.Reason = cmp.Or(member.Progress.Reason, why)
 			}
 			return t.store.present(p, member.Ref, member.Progress)
@@ -162,7 +162,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		at := t.slot(p.Seq).stage
 		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
 		if at == queued {
-			progress.Reason = t.state.Routes[p.Route].Waiting
+			progress.Reason = t.state.Queues[p.Queue].Waiting
 		} else if code := progress.Reason.Code; at == cancelled && code != InDoubt && code != Settled {
 			progress.Reason = payments.Reason{}
 		}
@@ -173,14 +173,14 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 // present returns a payment as the API shows it.
 func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) payments.Payment {
 	shown := payments.Payment{
-		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.direction(), Speed: payments.Standard,
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.direction(), Speed: payments.Standard,
 		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
 		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
 	}
 	if order := p.Request.Order; order != nil {
 		shown.Sender, shown.Recipient, shown.Sponsored = order.From, order.To, true
 	}
-	if p.Route == Instant {
+	if p.Queue == Instant {
 		shown.Speed = payments.Instant
 	}
 	return shown
@@ -193,7 +193,7 @@ func (p Payment) amount() protocol.Amount {
 	return p.Request.Amount
 }
 
-func (r Route) direction() protocol.Direction {
+func (r Queue) direction() protocol.Direction {
 	if r == Burns || r == SponsoredBurns {
 		return protocol.Payouts
 	}

@@ -12,7 +12,7 @@ import (
 
 // Backlog is what the gateway has yet to get into a block.
 type Backlog struct {
-	Routes [len(Routes)]RouteBacklog
+	Queues [len(Queues)]QueueBacklog
 	// Refills is the sum of the refills that have been neither delivered nor ended.
 	Refills protocol.Amount
 	// Stale is what NeedsRecovery returns.
@@ -25,8 +25,8 @@ type Backlog struct {
 	Leader string
 }
 
-// RouteBacklog is one route's part of a Backlog.
-type RouteBacklog struct {
+// QueueBacklog is one queue's part of a Backlog.
+type QueueBacklog struct {
 	// Queued and Sending count the payments that have those statuses. The queued ones include the deferred.
 	Queued, Deferred, Sending   int64
 	QueuedAmount, SendingAmount protocol.Amount
@@ -43,13 +43,13 @@ func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}
-		for _, route := range Routes {
-			oldest, err := t.oldest(route)
+		for _, queue := range Queues {
+			oldest, err := t.oldest(queue)
 			if err != nil {
 				return Backlog{}, err
 			}
-			sum := t.state.Routes[route]
-			backlog.Routes[route] = RouteBacklog{
+			sum := t.state.Queues[queue]
+			backlog.Queues[queue] = QueueBacklog{
 				Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
 				QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest, Waiting: sum.Waiting,
 			}
@@ -58,9 +58,9 @@ func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	})
 }
 
-func (t *session) oldest(route Route) (none time.Time, _ error) {
-	sum := t.state.Routes[route]
-	seqs, err := t.queuedSeqs(route, sum.Returned, min(1, int(sum.Queued-sum.Deferred)))
+func (t *session) oldest(queue Queue) (none time.Time, _ error) {
+	sum := t.state.Queues[queue]
+	seqs, err := t.queuedSeqs(queue, sum.Returned, min(1, int(sum.Queued-sum.Deferred)))
 	if err != nil {
 		return none, err
 	}
@@ -71,19 +71,19 @@ func (t *session) oldest(route Route) (none time.Time, _ error) {
 	return first[0].Created, nil
 }
 
-// Queued returns the first payments of a route's queue, in order, without those that are deferred.
-func (term *Term) Queued(ctx context.Context, route Route, limit int) (first []Payment, err error) {
-	err = term.readQueue(ctx, route, func(t *session, known *queueHead) (err error) {
-		known.payments, err = t.head(route, limit, known.payments)
+// Queued returns the first payments of a queue, in order, without those that are deferred.
+func (term *Term) Queued(ctx context.Context, queue Queue, limit int) (first []Payment, err error) {
+	err = term.readQueue(ctx, queue, func(t *session, known *queueHead) (err error) {
+		known.payments, err = t.head(queue, limit, known.payments)
 		first = slices.Clone(known.payments)
 		return err
 	})
 	return first, err
 }
 
-// readQueue runs a read of a route's payments, which may replace what is known of its queue.
-func (term *Term) readQueue(ctx context.Context, route Route, read func(t *session, known *queueHead) error) error {
-	known := cmp.Or(term.heads[route].Load(), new(queueHead))
+// readQueue runs a read of a queue's payments, which may replace what is known of it.
+func (term *Term) readQueue(ctx context.Context, queue Queue, read func(t *session, known *queueHead) error) error {
+	known := cmp.Or(term.heads[queue].Load(), new(queueHead))
 	return term.store.read(ctx, func(t *session) error {
 		if t.state.Leases[dispatching].Token != term.token {
 			return ErrNotLeader
@@ -97,15 +97,15 @@ func (term *Term) readQueue(ctx context.Context, route Route, read func(t *sessi
 		}
 		term.hasFound.Store(t.state.FoundAt != 0)
 		term.followsRecovery.Store(t.state.RecoveredAt != 0)
-		term.heads[route].Store(next)
+		term.heads[queue].Store(next)
 		return nil
 	})
 }
 
 // head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
-func (t *session) head(route Route, limit int, known []Payment) ([]Payment, error) {
-	count := min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred))
-	seqs, err := t.queuedSeqs(route, 0, count)
+func (t *session) head(queue Queue, limit int, known []Payment) ([]Payment, error) {
+	count := min(limit, int(t.state.Queues[queue].Queued-t.state.Queues[queue].Deferred))
+	seqs, err := t.queuedSeqs(queue, 0, count)
 	if err != nil {
 		return nil, err
 	} else if len(seqs) < count {
@@ -131,15 +131,15 @@ func (t *session) head(route Route, limit int, known []Payment) ([]Payment, erro
 }
 
 // queuedSeqs returns the first of a queue's Seqs that are above one.
-func (t *session) queuedSeqs(route Route, after int64, count int) (seqs []int64, _ error) {
+func (t *session) queuedSeqs(queue Queue, after int64, count int) (seqs []int64, _ error) {
 	for from, atOnce := after/pageSize, 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
-		pages, err := t.selectPages("queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT $3", 1<<route, from, atOnce)
+		pages, err := t.selectPages("queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT $3", 1<<queue, from, atOnce)
 		if err != nil || len(pages) == 0 {
 			return seqs, err
 		}
 		for _, p := range pages {
 			for seq, s := range p.all() {
-				if s.stage == queued && s.route == route && seq > after && len(seqs) < count {
+				if s.stage == queued && s.queue == queue && seq > after && len(seqs) < count {
 					seqs = append(seqs, seq)
 				}
 			}
@@ -149,10 +149,10 @@ func (t *session) queuedSeqs(route Route, after int64, count int) (seqs []int64,
 	return seqs, nil
 }
 
-// SetWaiting says why a route's queued payments cannot go now. A zero reason says that they can.
-func (term *Term) SetWaiting(ctx context.Context, route Route, reason payments.Reason) error {
+// SetWaiting says why the payments of a queue cannot go now. A zero reason says that they can.
+func (term *Term) SetWaiting(ctx context.Context, queue Queue, reason payments.Reason) error {
 	return term.write(ctx, func(t *session) error {
-		t.state.Routes[route].Waiting = reason
+		t.state.Queues[queue].Waiting = reason
 		return nil
 	})
 }

@@ -61,7 +61,7 @@ func (term *Term) Reopen(ctx context.Context, number int64) (b Batch, _ error) {
 
 func (t *session) reopen(side protocol.Side, number int64) error {
 	b, err := t.batch(number)
-	if err != nil || b.Link == (client.Link{}) || b.Route.Source() != side {
+	if err != nil || b.Link == (client.Link{}) || b.Queue.Source() != side {
 		return err
 	}
 	b.IsCarried = false

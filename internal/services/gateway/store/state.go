@@ -40,8 +40,8 @@ type state struct {
 	LastBatch, LastEvent int64
 	PrunedEvent          int64 `json:",omitzero"` // the last that has been deleted
 	ChainEnds            [2][]byte
-	Routes               [len(Routes)]tally
-	Refills              protocol.Amount `json:",omitzero"`
+	Queues               [len(Queues)]tally `json:"Routes"`
+	Refills              protocol.Amount    `json:",omitzero"`
 
 	Unwitnessed unwitnessed `json:",omitzero"`
 	Unnoted     unnoted     `json:",omitzero"`
@@ -66,7 +66,7 @@ type state struct {
 // mark names a payment in a way that tells it from one that got the same Seq after a loss of data.
 type mark struct{ Seq, Created int64 }
 
-// tally sums up one route.
+// tally sums up one queue.
 type tally struct {
 	Queued, Deferred, Sending   int64           `json:",omitzero"`
 	QueuedAmount, SendingAmount protocol.Amount `json:",omitzero"`

@@ -8,7 +8,7 @@ import (
 	"trestle.example/trestle/client/payments"
 )
 
-// verdictsMigration lets each route read its own deferred payments. Its work grows only with the queues.
+// verdictsMigration lets each queue read its own deferred payments. Its work grows only with the queues.
 var verdictsMigration = migration{
 	statements: `
 ALTER TABLE gateway_verdicts ADD COLUMN route BIGINT NOT NULL DEFAULT 0;
@@ -29,18 +29,18 @@ func (t *session) routeVerdicts() error {
 	if err == nil {
 		err = t.loadSlots(seqs...)
 	}
-	var byRoute [len(Routes)][]int64
+	var byRoute [len(Queues)][]int64
 	var ended []int64
 	for _, seq := range seqs {
 		if at := t.slot(seq); at.stage == deferred {
-			byRoute[at.route] = append(byRoute[at.route], seq)
+			byRoute[at.queue] = append(byRoute[at.queue], seq)
 		} else {
 			ended = append(ended, seq)
 		}
 	}
-	for route, seqs := range byRoute {
-		if route != 0 && len(seqs) > 0 {
-			t.exec("UPDATE gateway_verdicts SET route = $2 WHERE seq = ANY($1)", seqs, route)
+	for queue, seqs := range byRoute {
+		if queue != 0 && len(seqs) > 0 {
+			t.exec("UPDATE gateway_verdicts SET route = $2 WHERE seq = ANY($1)", seqs, queue)
 		}
 	}
 	t.deleteVerdicts(ended)
@@ -50,12 +50,12 @@ func (t *session) routeVerdicts() error {
 // failSecondSpeeds fails each queued deposit whose ledger reference was also accepted at the other speed, for a payment that goes first.
 func (t *session) failSecondSpeeds() error {
 	var seqs []int64
-	for _, route := range []Route{Deposits, Instant} {
-		inQueue, err := t.queuedSeqs(route, 0, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred))
+	for _, queue := range []Queue{Deposits, Instant} {
+		inQueue, err := t.queuedSeqs(queue, 0, int(t.state.Queues[queue].Queued-t.state.Queues[queue].Deferred))
 		if err != nil {
 			return err
 		}
-		setAside, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND route = $1", int64(route))
+		setAside, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND route = $1", int64(queue))
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func (t *session) failSecondSpeeds() error {
 	if err != nil {
 		return err
 	}
-	rivals, err := t.rivals(waiting, mapped(waiting, func(p Payment) claim { return t.store.claimOf(p).contested(p.Route)[1] }))
+	rivals, err := t.rivals(waiting, mapped(waiting, func(p Payment) claim { return t.store.claimOf(p).contested(p.Queue)[1] }))
 	if err == nil {
 		err = t.loadSlots(seqsOf(waiting)...)
 	}

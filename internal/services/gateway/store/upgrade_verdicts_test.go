@@ -22,9 +22,9 @@ func TestDeferredPaymentsOfSchema2StayInTheirRoutesAndPayAReferenceOnce(t *testi
 		}), nil)
 		f.lead(time.Minute)
 
-		for route, want := range map[Route][]string{Deposits: {"held first"}, Instant: {"held instant"}, SponsoredBurns: {"held order", "later order"}} {
-			f.equal(mapped(ok(f.term.Due(f.Context(), route, 10)), func(p Payment) string { return p.Key }), want)
-			f.equal(ok(f.Backlog(f.Context())).Routes[route].Deferred, int64(len(want)))
+		for queue, want := range map[Queue][]string{Deposits: {"held first"}, Instant: {"held instant"}, SponsoredBurns: {"held order", "later order"}} {
+			f.equal(mapped(ok(f.term.Due(f.Context(), queue, 10)), func(p Payment) string { return p.Key }), want)
+			f.equal(ok(f.Backlog(f.Context())).Queues[queue].Deferred, int64(len(want)))
 		}
 		for key, want := range map[string]payments.Status{
 			"paid instant": payments.Succeeded, "held standard twin": payments.Failed, "held instant twin": payments.Failed, "held and cancelled": payments.Cancelled,
@@ -32,7 +32,7 @@ func TestDeferredPaymentsOfSchema2StayInTheirRoutesAndPayAReferenceOnce(t *testi
 			f.equal([]any{key, f.get(key).Status}, []any{key, want})
 		}
 		f.pruneAll()
-		paid := Submission{Payment: Payment{Key: "paid instant", Route: Instant}}
+		paid := Submission{Payment: Payment{Key: "paid instant", Queue: Instant}}
 		f.is(f.accept(paid)[0].Err, ErrConflict)
 	})
 }

@@ -38,15 +38,15 @@ func IsRefused(why payments.Reason) bool {
 	}, client.Obstacle(why.Code))
 }
 
-// Due returns those of a route's deferred payments that have been due for longest, in order of arrival, each with its Deferral.
+// Due returns those of a queue's deferred payments that have been due for longest, in order of arrival, each with its Deferral.
 // They stay deferred until they are sealed, failed or requeued, so they never hold up the queue.
-func (term *Term) Due(ctx context.Context, route Route, limit int) (due []Payment, err error) {
-	err = term.readQueue(ctx, route, func(t *session, _ *queueHead) error {
-		if t.state.Routes[route].Deferred == 0 {
+func (term *Term) Due(ctx context.Context, queue Queue, limit int) (due []Payment, err error) {
+	err = term.readQueue(ctx, queue, func(t *session, _ *queueHead) error {
+		if t.state.Queues[queue].Deferred == 0 {
 			return nil
 		}
 		seqs, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND route = $1 AND due <= $2 ORDER BY due LIMIT $3",
-			int64(route), time.Now().UnixMicro(), limit) // Verdicts go by the leader's clock.
+			int64(queue), time.Now().UnixMicro(), limit) // Verdicts go by the leader's clock.
 		if err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (t *session) judge(verdicts []Verdict) error {
 			t.move(v.Seq, failed, 0)
 			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason, AsOf: asOf}})
 		}
-		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
+		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).queue)}, encodeRow(reasonFormat, &v.Reason)})
 	}
 	if err := t.dateByReturns(ends); err != nil {
 		return err

@@ -18,7 +18,7 @@ func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
 		f.equal(f.story(), []string{"2 succeeded"})
 
 		link := client.NewLink(client.LinkHash{})
-		f.is(f.trySeal(Batch{Route: Instant, Link: link}), nil)
+		f.is(f.trySeal(Batch{Queue: Instant, Link: link}), nil)
 		linkedAt := ok(reading(f.Context(), f.Store, func(t *session) (int64, error) { return t.now, nil }))
 		f.is(f.ReleaseEnds(f.Context(), client.ChainEnds{Final: [...]client.ChainEnd{2: {Hash: link.Hash(), Block: 1}}}), nil)
 		f.equal(f.story(), []string{"2 succeeded", "1 cancelled"})

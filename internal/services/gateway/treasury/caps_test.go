@@ -29,7 +29,7 @@ func nearTheCap(t *testing.T, l *gatewaytest.Ledgers) *gatewaytest.Payer {
 // ownAndSigned returns a deposit of the treasury and a customer's order, each of an amount.
 func ownAndSigned(t *testing.T, p *gatewaytest.Payer, amount protocol.Amount) []store.Submission {
 	signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Deposit(shop, amount, "large"), time.Hour))
-	order := store.Payment{Key: "order", Route: store.SponsoredDeposits, Request: payments.Request{Order: &signed}}
+	order := store.Payment{Key: "order", Queue: store.SponsoredDeposits, Request: payments.Request{Order: &signed}}
 	return append(some("large", 1, store.Deposits, shop, amount), store.Submission{Payment: order})
 }
 
@@ -57,8 +57,8 @@ func TestTheTreasurysAndCustomersDepositsCountAgainstTheCapsTogether(t *testing.
 				}
 				p.Accept(both...)
 				time.Sleep(15 * time.Second)
-				if routes := must.Get(p.Store.Backlog(t.Context())).Routes; routes[store.Deposits].Sending+routes[store.SponsoredDeposits].Sending != 1 {
-					t.Errorf("%d and %d are being sent", routes[store.Deposits].Sending, routes[store.SponsoredDeposits].Sending)
+				if queues := must.Get(p.Store.Backlog(t.Context())).Queues; queues[store.Deposits].Sending+queues[store.SponsoredDeposits].Sending != 1 {
+					t.Errorf("%d and %d are being sent", queues[store.Deposits].Sending, queues[store.SponsoredDeposits].Sending)
 				}
 			})
 		})

@@ -53,22 +53,22 @@ type carrier struct {
 	next [protocol.Lanes + 1]transfer.Numbered
 }
 
-// Routes implements dispatch.Carrier.
-func (c *carrier) Routes() []store.Route {
+// Queues implements dispatch.Carrier.
+func (c *carrier) Queues() []store.Queue {
 	if c.side == protocol.Ashgrove {
-		return []store.Route{store.Deposits}
+		return []store.Queue{store.Deposits}
 	}
-	return []store.Route{store.Instant, store.Burns}
+	return []store.Queue{store.Instant, store.Burns}
 }
 
 // Plan implements dispatch.Carrier.
-func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
+func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Payment) (plan dispatch.Plan, _ error) {
 	orders := make([]client.Order, len(queued))
 	for i, p := range queued {
 		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
 	}
-	options := client.CheckOptions{Instant: route == store.Instant, IsPlan: true}
-	if route == store.Burns {
+	options := client.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
+	if queue == store.Burns {
 		options.Reserve = c.config.Float
 	}
 	checked, err := c.chain.Check(ctx, orders, options)
@@ -90,14 +90,14 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 			continue
 		}
 		if orders[i].Reference == "" {
-			orders[i].Numbered = c.nextNumber(route, checked.Limits.LaneOf(orders[i].Amount))
+			orders[i].Numbered = c.nextNumber(queue, checked.Limits.LaneOf(orders[i].Amount))
 		}
 		member := c.memberOf(&queued[i], client.ReferenceOf(orders[i]))
 		payable, members = append(payable, orderOf(&member)), append(members, member)
 	}
 	for previous := c.chain.End(); len(members) > 0; {
 		size, link := checked.Fit(payable, options.Instant), client.NewLink(previous)
-		plan.Batches = append(plan.Batches, store.Batch{Route: route, Link: link, After: checked.Final, Members: members[:size:size]})
+		plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Link: link, After: checked.Final, Members: members[:size:size]})
 		previous, payable, members = link.Hash(), payable[size:], members[size:]
 	}
 	return plan, nil
@@ -110,15 +110,15 @@ func (c *carrier) EndPlan() { c.chain.EndPlan() }
 func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {
 	var until time.Time
 	switch use := verdict.Use; {
-	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant && p.Request.Amount > c.config.Float:
+	case verdict.Obstacle == client.FundsShort && p.Queue == store.Instant && p.Request.Amount > c.config.Float:
 		verdict = client.Verdict{Obstacle: client.AmountOutOfRange, Err: fmt.Errorf("%s is more than the whole float, %s", p.Request.Amount, c.config.Float)}
-	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant:
+	case verdict.Obstacle == client.FundsShort && p.Queue == store.Instant:
 		plan.Waiting = forFloat
 		return
 	case verdict.Obstacle == client.FundsShort, verdict.Obstacle == client.CapsFull, use != nil && !use.Final:
 		until = deferral(p)
 	case use != nil && isSame(use.Payment, p):
-		made := store.Batch{Route: p.Route, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
+		made := store.Batch{Queue: p.Queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
 		return
 	}
@@ -134,11 +134,11 @@ func deferral(p *store.Payment) time.Time {
 // isSame reports whether a text has made exactly some payment, in a way that can be followed.
 func isSame(paid *client.Payment, p *store.Payment) bool {
 	return paid != nil &&
-		*paid == client.Payment{To: p.Request.Recipient, Amount: p.Request.Amount, Instant: p.Route == store.Instant, Tx: paid.Tx, Block: paid.Block}
+		*paid == client.Payment{To: p.Request.Recipient, Amount: p.Request.Amount, Instant: p.Queue == store.Instant, Tx: paid.Tx, Block: paid.Block}
 }
 
-func (c *carrier) nextNumber(route store.Route, lane int) transfer.Numbered {
-	if route == store.Instant {
+func (c *carrier) nextNumber(queue store.Queue, lane int) transfer.Numbered {
+	if queue == store.Instant {
 		lane = protocol.Lanes
 	}
 	next := &c.next[lane]
@@ -181,7 +181,7 @@ func (c *carrier) Stall() payments.Reason {
 // EmptyBatch implements dispatch.Witness.
 func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
 	empty, waiting, err := c.chain.EmptyBatch(ctx)
-	return store.Batch{Route: c.Routes()[0], Link: empty.Link, After: empty.After}, waiting, err
+	return store.Batch{Queue: c.Queues()[0], Link: empty.Link, After: empty.After}, waiting, err
 }
 
 // Carry implements dispatch.Carrier.
@@ -190,7 +190,7 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 	for i := range batch.Members {
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
-	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
+	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Queue == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
 	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
 		return c.delivered(ctx, number, after, repairedAt)

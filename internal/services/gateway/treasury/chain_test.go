@@ -21,8 +21,8 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-func payOne(p *gatewaytest.Payer, name string, route store.Route) payments.Payment {
-	one := some(name, 1, route, shop, dollar)
+func payOne(p *gatewaytest.Payer, name string, queue store.Queue) payments.Payment {
+	one := some(name, 1, queue, shop, dollar)
 	p.Accept(one...)
 	return p.Await(payments.Succeeded, "", one...)
 }

@@ -79,7 +79,7 @@ func TestALostOrderThatAnotherRelayedDoesNotFailOnceTheRetentionHasPassed(t *tes
 		nodes, _ := l.Connect()
 		defer nodes.Close()
 		signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "a"), time.Minute))
-		order := store.Submission{Payment: store.Payment{Key: "order", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+		order := store.Submission{Payment: store.Payment{Key: "order", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 		p := l.StartPayer(t, t.TempDir(), dollar) // It notes the order, and does not send it.
 		p.Accept(order)
 		time.Sleep(10 * time.Second)

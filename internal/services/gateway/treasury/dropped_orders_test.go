@@ -35,7 +35,7 @@ func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
 				folder := t.TempDir()
 				p := l.StartSponsor(t, folder, nil)
 				signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), 3*time.Minute))
-				order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+				order := store.Submission{Payment: store.Payment{Key: "rent", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 				p.Accept(order)
 				block := p.Await(payments.Sent, string(transfer.ForDepth), order).Source.Block
 				govern(l, func(w *audittest.World) { w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPause())) })
@@ -68,7 +68,7 @@ func dropStrangers(t *testing.T, l *gatewaytest.Ledgers) (folder string, order s
 	folder = t.TempDir()
 	p := l.StartPayer(t, folder, dollar) // It accepts the order, and does not send it.
 	signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Minute))
-	order = store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+	order = store.Submission{Payment: store.Payment{Key: "rent", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 	p.Accept(order)
 	time.Sleep(10 * time.Second)
 	p.Kill()

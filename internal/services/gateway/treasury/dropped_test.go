@@ -46,7 +46,7 @@ func TestAnOrphanIsNotTakenForAnEqualPaymentOfItsDelivery(t *testing.T) {
 
 func TestARecoverySettlesAPaymentThatWasDeliveredAndThenDropped(t *testing.T) {
 	for name, c := range map[string]struct {
-		route store.Route
+		queue store.Queue
 		end   payments.Progress
 	}{
 		"an instant one": {store.Instant, payments.Progress{Status: payments.Succeeded}},
@@ -54,13 +54,13 @@ func TestARecoverySettlesAPaymentThatWasDeliveredAndThenDropped(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				folder, dropped := t.TempDir(), some("dropped", 1, c.route, shop, dollar)
+				folder, dropped := t.TempDir(), some("dropped", 1, c.queue, shop, dollar)
 				p := l.StartPayer(t, folder, 10*dollar)
-				payOne(p, "first", c.route)
+				payOne(p, "first", c.queue)
 				p.Accept(dropped...)
 				block := p.Await(payments.Delivered, "", dropped...).Source.Block
 				p.Kill()
-				if dropFrom(l, c.route.Source(), block); c.route != store.Instant {
+				if dropFrom(l, c.queue.Source(), block); c.queue != store.Instant {
 					govern(l, repairAndResume)
 				}
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
@@ -80,7 +80,7 @@ func TestALostOrderIsNotSentAgainToEndsThatWouldTakeItAfterARepair(t *testing.T)
 		defer nodes.Close()
 		order := func(key string, amount protocol.Amount) store.Submission {
 			signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, amount, key), 24*time.Hour))
-			return store.Submission{Payment: store.Payment{Key: key, Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+			return store.Submission{Payment: store.Payment{Key: key, Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 		}
 		folder, lost := t.TempDir(), order("lost", dollar)
 		dropForeign(t, l, nodes, *lost.Request.Order)

@@ -176,7 +176,7 @@ func TestAnOrderThatIsSettledAsUnpaidEndsAsCancelled(t *testing.T) {
 		sign := func(text string) client.Authorization {
 			return must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, text), time.Minute))
 		}
-		folder, order := t.TempDir(), store.Submission{Payment: store.Payment{Key: "order", Route: store.SponsoredBurns, Request: payments.Request{Order: new(sign("own"))}}}
+		folder, order := t.TempDir(), store.Submission{Payment: store.Payment{Key: "order", Queue: store.SponsoredBurns, Request: payments.Request{Order: new(sign("own"))}}}
 		db := l.OpenStore(t, folder)
 		must.Get(db.Accept(t.Context(), []store.Submission{order}))
 		db.Close()
@@ -245,7 +245,7 @@ func TestTheFloatDoesNotWaitForARefillThatIsInDoubt(t *testing.T) {
 // queueOrder stores a burn of a dollar, which is signed for an hour.
 func queueOrder(t *testing.T, l *gatewaytest.Ledgers, nodes *client.Client, folder string) store.Submission {
 	signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Hour))
-	order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+	order := store.Submission{Payment: store.Payment{Key: "rent", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 	db := l.OpenStore(t, folder)
 	defer db.Close()
 	must.Get(db.Accept(t.Context(), []store.Submission{order}))

@@ -60,7 +60,7 @@ func (f float) refill(ctx context.Context) error {
 	for _, verdict := range checked.Verdicts {
 		if verdict.Err == nil {
 			request := payments.Request{Recipient: f.config.Key.Address(), Amount: size}
-			refills = append(refills, store.Submission{Payment: store.Payment{Key: "refill-" + rand.Text(), Route: store.Deposits, Request: request, IsRefill: true}})
+			refills = append(refills, store.Submission{Payment: store.Payment{Key: "refill-" + rand.Text(), Queue: store.Deposits, Request: request, IsRefill: true}})
 		}
 	}
 	if len(refills) == 0 {

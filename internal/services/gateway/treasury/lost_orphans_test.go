@@ -97,7 +97,7 @@ func TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair(t *testing.T) {
 		folder, orders := t.TempDir(), make([]store.Submission, 2)
 		for i := range orders {
 			signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, protocol.Amount(i+1)*dollar, fmt.Sprint(i)), time.Minute))
-			orders[i].Payment = store.Payment{Key: fmt.Sprint(i), Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}
+			orders[i].Payment = store.Payment{Key: fmt.Sprint(i), Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}
 		}
 		db := l.OpenStore(t, folder)
 		must.Get(db.Accept(t.Context(), orders))

@@ -33,7 +33,7 @@ func govern(l *gatewaytest.Ledgers, commands func(*audittest.World)) {
 // All payments are alike. The gateway is down while the second is delivered, and takes the third during the pause.
 func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 	for name, c := range map[string]struct {
-		route           store.Route
+		queue           store.Queue
 		isRecovered     bool
 		dollars, backed protocol.Amount
 	}{
@@ -43,14 +43,14 @@ func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				folder, dropped, later := t.TempDir(), some("dropped", 1, c.route, shop, dollar), some("later", 1, c.route, shop, dollar)
+				folder, dropped, later := t.TempDir(), some("dropped", 1, c.queue, shop, dollar), some("later", 1, c.queue, shop, dollar)
 				p := l.StartPayer(t, folder, dollar)
-				payOne(p, "first", c.route)
+				payOne(p, "first", c.queue)
 				p.Accept(dropped...)
 				block := p.Await(payments.Sent, string(transfer.ForDepth), dropped...).Source.Block
 				p.Kill()
 				time.Sleep(20 * time.Second)
-				dropFrom(l, c.route.Source(), block)
+				dropFrom(l, c.queue.Source(), block)
 				govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
 				p = l.StartPayer(t, folder, dollar)
 				p.Accept(later...)
@@ -109,7 +109,7 @@ func TestAnOrderWhoseDeliveryTheGatewayMissedIsNeitherRepeatedNorFailed(t *testi
 				folder := t.TempDir()
 				p := l.StartSponsor(t, folder, nil)
 				signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), life))
-				order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+				order := store.Submission{Payment: store.Payment{Key: "rent", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 				p.Accept(order)
 				block := p.Await(payments.Sent, string(transfer.ForDepth), order).Source.Block
 				p.Kill()
@@ -144,8 +144,8 @@ func TestARepairFromBeforeABatchIsNotRead(t *testing.T) {
 }
 
 // includeKept drops a payment that has succeeded, and submits its transaction again after a pause and a repair. It reports whether that pays.
-func includeKept(l *gatewaytest.Ledgers, p *gatewaytest.Payer, route store.Route, inPause func()) bool {
-	side, block := route.Source(), payOne(p, "dropped", route).Source.Block
+func includeKept(l *gatewaytest.Ledgers, p *gatewaytest.Payer, queue store.Queue, inPause func()) bool {
+	side, block := queue.Source(), payOne(p, "dropped", queue).Source.Block
 	p.Kill()
 	var kept []evmtest.Tx
 	l.With(func(w *audittest.World) { kept = w.Source(side.Outbound()).At(block).Txs })
@@ -161,18 +161,18 @@ func includeKept(l *gatewaytest.Ledgers, p *gatewaytest.Payer, route store.Route
 }
 
 func TestADroppedTransactionThatANodeKeptCannotRunAfterTheRepair(t *testing.T) {
-	for _, route := range []store.Route{store.Deposits, store.Burns} {
-		t.Run(route.String(), func(t *testing.T) {
+	for _, queue := range []store.Queue{store.Deposits, store.Burns} {
+		t.Run(queue.String(), func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 				folder := t.TempDir()
-				if includeKept(l, l.StartPayer(t, folder, dollar), route, func() {
+				if includeKept(l, l.StartPayer(t, folder, dollar), queue, func() {
 					defer l.StartPayer(t, folder, dollar).Kill()
 					time.Sleep(30 * time.Second)
 				}) {
 					t.Fatal("it is sent again")
 				}
-				payOne(l.StartPayer(t, folder, dollar), "later", route)
-				if sent := len(l.Outbox(route.Source().Outbound())); sent != 1 {
+				payOne(l.StartPayer(t, folder, dollar), "later", queue)
+				if sent := len(l.Outbox(queue.Source().Outbound())); sent != 1 {
 					t.Errorf("%d transfers follow the repair", sent)
 				}
 			})
@@ -181,15 +181,15 @@ func TestADroppedTransactionThatANodeKeptCannotRunAfterTheRepair(t *testing.T) {
 }
 
 func TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause(t *testing.T) {
-	for _, route := range []store.Route{store.Deposits, store.Burns} {
-		t.Run(route.String(), func(t *testing.T) {
+	for _, queue := range []store.Queue{store.Deposits, store.Burns} {
+		t.Run(queue.String(), func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 				folder := t.TempDir()
-				if includeKept(l, l.StartPayer(t, folder, dollar), route, func() {}) {
+				if includeKept(l, l.StartPayer(t, folder, dollar), queue, func() {}) {
 					t.Fatal("it is sent again")
 				}
-				payOne(l.StartPayer(t, folder, dollar), "later", route)
-				if sent := len(l.Outbox(route.Source().Outbound())); sent != 1 {
+				payOne(l.StartPayer(t, folder, dollar), "later", queue)
+				if sent := len(l.Outbox(queue.Source().Outbound())); sent != 1 {
 					t.Errorf("%d transfers follow the repair", sent)
 				}
 			})

@@ -137,8 +137,8 @@ func TestALedgerReferenceIsPaidOnce(t *testing.T) {
 		p := l.StartPayer(t, t.TempDir(), dollar)
 		byHand := []client.Order{client.Burn(shop, dollar, "same"), client.Burn(shop, dollar, "other amount"), client.Burn(shop, dollar, "other speed")}
 		sent := must.Get(p.Client.SendBatch(t.Context(), gatewaytest.Treasury, byHand))
-		named := func(text string, route store.Route, amount protocol.Amount) store.Submission {
-			one := some(text, 1, route, shop, amount)[0]
+		named := func(text string, queue store.Queue, amount protocol.Amount) store.Submission {
+			one := some(text, 1, queue, shop, amount)[0]
 			one.Request.LedgerReference = text
 			p.Accept(one)
 			return one
@@ -180,15 +180,15 @@ func TestAnOrderThatTheTreasuryDidNotSignCannotSpendItsMoney(t *testing.T) {
 		p.Accept(first...)
 		p.Await(payments.Succeeded, "", first...)
 		var unsigned []store.Submission
-		for _, route := range []store.Route{store.SponsoredDeposits, store.SponsoredBurns} {
+		for _, queue := range []store.Queue{store.SponsoredDeposits, store.SponsoredBurns} {
 			for _, signature := range [][]byte{nil, evmtest.Sign(common.Hash{1}, evmtest.Key("customer"))} {
-				name := fmt.Sprint(route, len(signature))
+				name := fmt.Sprint(queue, len(signature))
 				order := client.Authorization{
-					Order: client.Order{Direction: route.Source().Outbound(), To: suspect, Amount: dollar, Reference: name}, From: own,
-					ValidBefore: uint64(time.Now().Add(time.Hour).Unix()), Bridge: l.Deployment.End(route.Source()).Bridge, Signature: signature,
+					Order: client.Order{Direction: queue.Source().Outbound(), To: suspect, Amount: dollar, Reference: name}, From: own,
+					ValidBefore: uint64(time.Now().Add(time.Hour).Unix()), Bridge: l.Deployment.End(queue.Source()).Bridge, Signature: signature,
 				}
 				request := payments.Request{Direction: order.Direction, Order: &order, ContractAccount: true}
-				unsigned = append(unsigned, store.Submission{Payment: store.Payment{Key: name, Route: route, Request: request}})
+				unsigned = append(unsigned, store.Submission{Payment: store.Payment{Key: name, Queue: queue, Request: request}})
 			}
 		}
 		p.Accept(unsigned...)

@@ -18,17 +18,17 @@ import (
 )
 
 // erased has a payment of two dollars delivered, and dropped by a reorg that no gateway sees. The folder has the database from before it.
-func erased(t *testing.T, l *gatewaytest.Ledgers, route store.Route) (dropped []store.Submission, folder string) {
+func erased(t *testing.T, l *gatewaytest.Ledgers, queue store.Queue) (dropped []store.Submission, folder string) {
 	folder, lost := t.TempDir(), t.TempDir()
 	p := l.StartPayer(t, folder, dollar)
-	payOne(p, "first", route)
+	payOne(p, "first", queue)
 	p.Kill()
 	must.NoError(t, recoverWith(t, l, lost, recovery.Config{}))
-	p, dropped = l.StartPayer(t, lost, dollar), some("dropped", 1, route, shop, 2*dollar)
+	p, dropped = l.StartPayer(t, lost, dollar), some("dropped", 1, queue, shop, 2*dollar)
 	p.Accept(dropped...)
 	block := p.Await(payments.Succeeded, "", dropped...).Source.Block
 	p.Kill()
-	dropFrom(l, route.Source(), block)
+	dropFrom(l, queue.Source(), block)
 	return dropped, folder
 }
 
@@ -51,8 +51,8 @@ func expectDoubted(t *testing.T, p *gatewaytest.Payer, sent []store.Submission) 
 	}
 }
 
-func expectReceived(p *gatewaytest.Payer, route store.Route, amount protocol.Amount) {
-	if route == store.Burns {
+func expectReceived(p *gatewaytest.Payer, queue store.Queue, amount protocol.Amount) {
+	if queue == store.Burns {
 		p.ExpectHolds(shop, amount, 0)
 	} else {
 		p.ExpectHolds(shop, 0, amount)
@@ -61,32 +61,32 @@ func expectReceived(p *gatewaytest.Payer, route store.Route, amount protocol.Amo
 
 func TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat(t *testing.T) {
 	for name, c := range map[string]struct {
-		route   store.Route
+		queue   store.Queue
 		isEmpty bool
 	}{"a deposit, and a backup": {store.Deposits, false}, "a deposit, and no backup": {store.Deposits, true}, "a burn": {store.Burns, false}} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				dropped, folder := erased(t, l, c.route)
+				dropped, folder := erased(t, l, c.queue)
 				if govern(l, repairAndResume); c.isEmpty {
 					folder = t.TempDir()
 				}
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
 				p := l.StartPayer(t, folder, dollar)
 				expectDoubted(t, p, dropped)
-				payOne(p, "unlike", c.route)
+				payOne(p, "unlike", c.queue)
 				p.Kill()
 
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
-				p, alike := l.StartPayer(t, folder, dollar), some("alike", 1, c.route, shop, 2*dollar)
+				p, alike := l.StartPayer(t, folder, dollar), some("alike", 1, c.queue, shop, 2*dollar)
 				expectDoubted(t, p, alike)
-				expectReceived(p, c.route, 4*dollar)
+				expectReceived(p, c.queue, 4*dollar)
 				p.Kill()
 
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{NewSince: time.Now()}))
 				p = l.StartPayer(t, folder, dollar)
 				p.Accept(alike...)
 				p.Await(payments.Succeeded, "", alike...)
-				expectReceived(p, c.route, 6*dollar)
+				expectReceived(p, c.queue, 6*dollar)
 			})
 		})
 	}
@@ -148,19 +148,19 @@ func TestAPaymentThatIsLikeALostOrphanIsNotCalledCancelled(t *testing.T) {
 }
 
 func TestANewPaymentIsNotTakenForTheOrphanOfARepairThatARecoveryWaitedFor(t *testing.T) {
-	for name, route := range map[string]store.Route{"a deposit": store.Deposits, "a burn": store.Burns} {
+	for name, queue := range map[string]store.Queue{"a deposit": store.Deposits, "a burn": store.Burns} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-				_, folder := erased(t, l, route)
+				_, folder := erased(t, l, queue)
 				if err := recoverWith(t, l, folder, recovery.Config{}); !errors.Is(err, client.ErrUnrepaired) {
 					t.Fatalf("before the repair, the recovery returns %v", err)
 				}
 				govern(l, repairAndResume)
 				must.NoError(t, recoverWith(t, l, folder, recovery.Config{NewSince: time.Now()}))
-				p, alike := l.StartPayer(t, folder, dollar), some("alike", 1, route, shop, 2*dollar)
+				p, alike := l.StartPayer(t, folder, dollar), some("alike", 1, queue, shop, 2*dollar)
 				p.Accept(alike...)
 				p.Await(payments.Succeeded, "", alike...)
-				expectReceived(p, route, 5*dollar)
+				expectReceived(p, queue, 5*dollar)
 			})
 		})
 	}

@@ -26,8 +26,8 @@ import (
 func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		p := l.StartSponsor(t, t.TempDir(), nil)
-		invoice := func(key string, route store.Route, text string) store.Submission {
-			one := some(key, 1, route, shop, dollar)[0]
+		invoice := func(key string, queue store.Queue, text string) store.Submission {
+			one := some(key, 1, queue, shop, dollar)[0]
 			one.Request.LedgerReference = text
 			p.Accept(one)
 			return one
@@ -46,14 +46,14 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 			APIKeys: []intake.APIKey{{Name: "app", SHA256: intake.HashSecret("app"), Scopes: intake.Scopes}},
 		}).Handler()
 		for _, repeat := range []struct {
-			route store.Route
+			queue store.Queue
 			text  string
 			want  int
 		}{
 			{store.Deposits, "payout", http.StatusOK}, {store.Burns, "standard", http.StatusOK}, {store.Deposits, "new", http.StatusOK},
 			{store.Deposits, "standard", http.StatusConflict}, {store.Deposits, "instant", http.StatusConflict}, {store.Burns, "payout", http.StatusConflict},
 		} {
-			id := store.IDOf(invoice(repeat.route.String()+repeat.text, repeat.route, repeat.text).Key)
+			id := store.IDOf(invoice(repeat.queue.String()+repeat.text, repeat.queue, repeat.text).Key)
 			request, answer := httptest.NewRequest(http.MethodPost, "/v1/payments/"+id.String()+"/cancel", http.NoBody), httptest.NewRecorder()
 			request.Header.Set("Authorization", "Bearer app")
 			if handler.ServeHTTP(answer, request); answer.Code != repeat.want {

@@ -8,15 +8,15 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// Carrier knows how the payments of some routes get onto one ledger. It lives for one term of the lease. The dispatcher calls
+// Carrier knows how the payments of some queues get onto one ledger. It lives for one term of the lease. The dispatcher calls
 // it from one goroutine: first Carry for each batch that is not yet carried, in order, and then Plan and Carry in turn.
 type Carrier interface {
-	// Routes are the queues that it serves. They have one source.
-	Routes() []store.Route
+	// Queues are the queues that it serves. They have one source.
+	Queues() []store.Queue
 
-	// Plan judges the first payments of a route's queue at the ledger's newest block. It signs nothing. A plan may be dropped,
+	// Plan judges the first payments of a queue at the ledger's newest block. It signs nothing. A plan may be dropped,
 	// for example because one of its payments has been cancelled meanwhile.
-	Plan(ctx context.Context, route store.Route, queued []store.Payment) (Plan, error)
+	Plan(ctx context.Context, queue store.Queue, queued []store.Payment) (Plan, error)
 
 	// Carry starts to send a sealed batch, and returns at once. The carrier sends it again whenever the ledger lacks it,
 	// until final blocks show for each member that it is paid, or that nothing signed for this batch can pay it.
