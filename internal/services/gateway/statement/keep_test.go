@@ -68,7 +68,7 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 		old := must.Get(database.Open(filepath.Join(c.folder, "gateway.db"), database.Options{ChecksPages: true}))
 		must.Get(old.Writer.ExecContext(c.t.Context(), `DROP TABLE gateway_entries; DROP TABLE gateway_costs; DROP TABLE gateway_holdings; DROP TABLE gateway_aside;
 			DROP TABLE gateway_aside_subjects; DROP TABLE gateway_old_keys; DROP TABLE gateway_notes; DROP TABLE gateway_debts; DROP TABLE gateway_refusals; DROP TABLE gateway_lost_orphans;
-			DROP TABLE gateway_doubts; DROP TABLE gateway_returns; DROP TABLE gateway_spare_keys; DROP TABLE gateway_checkpoints; DROP TABLE gateway_days; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN queue;
+			DROP TABLE gateway_doubts; DROP TABLE gateway_returns; DROP TABLE gateway_spare_keys; DROP TABLE gateway_checkpoints; DROP TABLE gateway_days; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed; DROP TABLE gateway_unnoted_refusals;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1), '$.Books', '$.Leases') AS BLOB)`))
 		old.Close()
