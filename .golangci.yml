@@ -84,6 +84,7 @@ linters:
           list-mode: lax
           files:
             - "${config-path}/client/*.go"
+            - "${config-path}/internal/engine/**"
             - "!$test"
           deny:
             - { pkg: trestle.example/trestle/internal/services, desc: the client must link no server }
@@ -118,6 +119,7 @@ linters:
             - "!$test"
           deny:
             - { pkg: trestle.example/trestle/client, desc: what the index and the client share belongs in transfer }
+            - { pkg: trestle.example/trestle/internal/engine, desc: what the index and the client share belongs in transfer }
     forbidigo:
       forbid:
         - { pattern: '^protocol\.', msg: "the checker may take only the names of the two ledgers from protocol" }

@@ -2,134 +2,42 @@ package client
 
 import (
 	"crypto/ecdsa"
-	"errors"
-	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/plumbing/configfile"
-	"trestle.example/trestle/internal/plumbing/feed"
-	"trestle.example/trestle/internal/plumbing/keys"
-	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/internal/engine/reading"
 )
 
-// Config says where the bridge is.
-type Config struct {
-	Deployment protocol.Deployment `toml:"-"`
-	// Signers are the base URLs of the signers' feeds.
-	Signers []string `toml:"signers"`
-	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
-	SignersCA string     `toml:"signers_ca,omitempty"`
-	Ashgrove  NodeConfig `toml:"ashgrove"`
-	Brindle   NodeConfig `toml:"brindle"`
-	// CacheDir, if set, keeps what a sender paid in batches through a bridge of version 1, which is otherwise read once by each
-	// Client. It is safe to delete.
-	CacheDir string `toml:"cache_dir,omitempty"`
-	// KeepPending keeps the client from replacing a transaction of the key that it did not send. By default it replaces one
-	// that has held up a payment for six blocks.
-	KeepPending bool `toml:"-"`
-	// Trouble, if set, is told why a call that sends is still waiting. Concurrent calls may call it concurrently.
-	Trouble func(error) `toml:"-"`
-	// Quoted, if set, is given the quote of each single order that has passed its checks, before that is signed.
-	Quoted func(Quote) `toml:"-"`
-}
+// Config says where the bridge is. LoadFile fills it in.
+type Config = reading.Config
 
 // NodeConfig says how to reach one ledger.
-type NodeConfig struct {
-	// URLs are ws or http nodes. The client asks all of them, and needs more than half to agree.
-	URLs []string `toml:"urls"`
-	// MaxFeeGwei is the highest gas price that the client will pay. Zero means 500.
-	MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`
-	// MaxHeadAge is how old the newest block may be before the client says that it cannot tell. Zero means 40 seconds.
-	MaxHeadAge Duration `toml:"max_head_age,omitempty"`
-}
+type NodeConfig = reading.NodeConfig
+
+// The defaults of a NodeConfig.
+const (
+	DefaultMaxFeeGwei = reading.DefaultMaxFeeGwei
+	DefaultMaxHeadAge = reading.DefaultMaxHeadAge
+)
 
 // Duration is a time.Duration that a file writes as "40s".
-type Duration struct{ time.Duration }
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
-}
-
-func (c Config) check() error {
-	if min(c.Ashgrove.MaxHeadAge.Duration, c.Brindle.MaxHeadAge.Duration) < 0 {
-		return errors.New("max_head_age must be positive")
-	}
-	return errors.Join(
-		feed.CheckURLs(c.Signers),
-		ethrpc.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
-		ethrpc.CheckURLs("brindle.urls", c.Brindle.URLs...))
-}
+type Duration = reading.Duration
 
 // File is a client's TOML file. Its paths are relative to its own folder.
-type File struct {
-	DeploymentFile string `toml:"deployment"`
-	Config
-	Key KeyFile `toml:"key"` // needed only to send
-}
+type File = reading.File
 
 // LoadFile reads a client's file, and the deployment file that it names.
-func LoadFile(path string) (file File, err error) {
-	if err := configfile.Load(path, &file); err != nil {
-		return File{}, err
-	}
-	configfile.Resolve(path, &file.DeploymentFile, &file.SignersCA, &file.CacheDir)
-	configfile.Resolve(path, (*keys.Config)(&file.Key).Files()...)
-	file.Deployment, err = configfile.LoadDeployment(file.DeploymentFile)
-	return file, err
-}
-
-// Validate reports missing or malformed settings.
-func (f File) Validate() error {
-	if f.DeploymentFile == "" {
-		return errors.New("deployment is required")
-	}
-	return f.check()
-}
+func LoadFile(path string) (File, error) { return reading.LoadFile(path) }
 
 // Key signs for one account. Implement it to keep the key in a hardware module.
-type Key interface {
-	Address() common.Address
-	// Sign returns r, s and v, with s in the lower half and v 0 or 1.
-	Sign(digest common.Hash) ([65]byte, error)
-}
+type Key = reading.Key
 
 // NewKey wraps a key that the process holds.
-func NewKey(private *ecdsa.PrivateKey) Key { return keys.InMemory(private) }
+func NewKey(private *ecdsa.PrivateKey) Key { return reading.NewKey(private) }
 
 // KeyFile is an encrypted keystore, in the Web3 Secret Storage format, or a key in a hardware module or a KMS.
-type KeyFile struct {
-	Keystore     string `toml:"keystore"`
-	PasswordFile string `toml:"password_file"`
-	PKCS11       PKCS11 `toml:"pkcs11,omitempty"`
-	AWSKMS       KMS    `toml:"aws_kms,omitempty"`    // needs an import of package kms/awskms
-	GoogleKMS    KMS    `toml:"google_kms,omitempty"` // needs an import of package kms/googlekms
-}
+type KeyFile = reading.KeyFile
 
 // PKCS11 names a key in a hardware module.
-type PKCS11 = keys.PKCS11
+type PKCS11 = reading.PKCS11
 
 // KMS names a key in a cloud's key management service.
-type KMS = keys.KMS
-
-// Address returns the key's address. It does not unlock a keystore that states its address, as nearly all do.
-func (k KeyFile) Address() (common.Address, error) {
-	if err := keys.Config(k).Validate(); err != nil {
-		return common.Address{}, err
-	}
-	return keys.AddressOf(keys.Config(k))
-}
-
-// Open unlocks the key.
-func (k KeyFile) Open() (Key, error) {
-	if err := keys.Config(k).Validate(); err != nil {
-		return nil, err
-	}
-	return keys.Open(keys.Config(k))
-}
+type KMS = reading.KMS

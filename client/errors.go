@@ -1,153 +1,63 @@
 package client
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
-
-	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/transfer"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
 )
 
 var (
 	// ErrRefused means that the call sent nothing, for the reason given with it. An earlier attempt may still be in the mempool.
-	ErrRefused = errors.New("nothing was sent")
+	ErrRefused = reading.ErrRefused
 
 	// ErrUnconfirmed means that a transaction was submitted to a node, and may or may not be included.
-	ErrUnconfirmed = errors.New("a transaction was sent, and may still go through")
+	ErrUnconfirmed = reading.ErrUnconfirmed
 
 	// ErrUnknown means that the nodes show no such transfer. An *UnknownError matches it, and says up to which blocks.
-	ErrUnknown = errors.New("no such transfer")
+	ErrUnknown = reading.ErrUnknown
 
 	// ErrCannotTell means that the nodes are behind, disagree or cannot be reached. Ask again, or list other nodes.
-	ErrCannotTell = ethrpc.ErrCannotTell
+	ErrCannotTell = reading.ErrCannotTell
 
 	// ErrReorged means that a reorg removed a transaction from the ledger, and the nodes no longer show it.
-	ErrReorged = errors.New("a reorg undid the transaction; its order may still be paid, so retry only with the same reference")
+	ErrReorged = reading.ErrReorged
 
 	// ErrTooLarge means that the nodes take no transaction as large as a batch. Send its orders in smaller ones.
-	ErrTooLarge = errors.New("the batch is too large for one transaction of this ledger")
+	ErrTooLarge = reading.ErrTooLarge
 
 	// ErrMoved means that the deployment file is out of date.
-	ErrMoved = bridge.ErrMoved
+	ErrMoved = reading.ErrMoved
 
 	// ErrVersion1 means that a transaction belongs to the bridge that this one took over, whose logs do not show how it ended.
-	ErrVersion1 = errors.New("went through the bridge of version 1, and this client cannot follow it")
+	ErrVersion1 = reading.ErrVersion1
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The ledger shows the order unpaid, and takes it only if it is signed again.
-	ErrStaleAuthorization = errors.New("the bridge has moved or been repaired since the sender signed, so it must authorize the order again")
+	ErrStaleAuthorization = reading.ErrStaleAuthorization
 
 	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.
-	ErrFailingAuthorization = errors.New("the authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again")
+	ErrFailingAuthorization = reading.ErrFailingAuthorization
+
+	// ErrMayHaveArrived comes with ErrRefused. A transfer like the order was delivered, and a deep reorg erased its reference. See Order.NewSince.
+	ErrMayHaveArrived = following.ErrMayHaveArrived
 )
 
 // UnknownError is the answer that there is no such transfer up to some blocks. It says nothing of later ones.
-type UnknownError struct {
-	AsOf transfer.AsOf
-	// Ran is set if the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction.
-	Ran *Ran
-
-	blocks, detail string
-	isFinal        bool
-}
+type UnknownError = reading.UnknownError
 
 // Ran places a transaction that succeeded.
-type Ran struct {
-	Ledger string `json:"ledger"` // ashgrove or brindle
-	Block  uint64 `json:"block"`
-	Final  bool   `json:"final"` // No reorg is expected to replace that block.
-}
-
-func (e *UnknownError) Error() string {
-	return fmt.Sprintf("%s up to %s. %s", ErrUnknown, e.blocks, e.detail)
-}
-
-// Is makes errors.Is match ErrUnknown.
-func (*UnknownError) Is(target error) bool { return target == ErrUnknown }
+type Ran = reading.Ran
 
 // UsedError names the references that keep a call from paying. It matches ErrUsed, and ErrConflict, ErrCancelled or
 // ErrExpired if any of them is so. It comes with ErrRefused only if all of those uses are final.
-type UsedError struct{ Uses []Use }
+type UsedError = reading.UsedError
 
 // These match a *UsedError.
 var (
-	ErrUsed      = errors.New("a reference has been used")
-	ErrConflict  = errors.New("a reference has paid another recipient or amount")
-	ErrCancelled = errors.New("a reference has been cancelled")
-	ErrExpired   = errors.New("a number is behind its window")
+	ErrUsed      = reading.ErrUsed
+	ErrConflict  = reading.ErrConflict
+	ErrCancelled = reading.ErrCancelled
+	ErrExpired   = reading.ErrExpired
 )
 
-func (e *UsedError) Error() string {
-	const mostNamed = 20
-	var parts []string
-	for _, use := range e.Uses[:min(len(e.Uses), mostNamed)] {
-		parts = append(parts, use.String())
-	}
-	if len(e.Uses) > mostNamed {
-		parts = append(parts, fmt.Sprintf("%d more are used", len(e.Uses)-mostNamed))
-	}
-	return strings.Join(parts, "; ")
-}
-
-// Is makes errors.Is match the kinds of use.
-func (e *UsedError) Is(target error) bool {
-	return target == ErrUsed || slices.ContainsFunc(e.Uses, func(use Use) bool {
-		return target == ErrConflict && use.Conflict || target == ErrCancelled && use.State == Cancelled || target == ErrExpired && use.State == Expired
-	})
-}
-
 // OrderError comes with the refusal of a batch over one of its orders. The others may be sent without it.
-type OrderError struct {
-	Index int
-	Err   error
-}
-
-func (e *OrderError) Error() string { return fmt.Sprintf("order %d: %s", e.Index+1, e.Err) }
-
-// Unwrap returns the reason.
-func (e *OrderError) Unwrap() error { return e.Err }
-
-// blame names the order that a refusal is about, if there are several.
-func blame(orders []Order, index int, err error) error {
-	if len(orders) == 1 {
-		return err
-	}
-	return refusal{&OrderError{index, reasonOf(err)}}
-}
-
-var errNotFinal = errors.New("which is not final yet")
-
-// refusal is ErrRefused with its reason.
-type refusal struct{ reason error }
-
-func (r refusal) Error() string   { return fmt.Sprintf("%s: %s", ErrRefused, r.reason) }
-func (r refusal) Unwrap() []error { return []error{ErrRefused, r.reason} }
-
-func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
-
-// reasonOf returns an error without its claim that nothing was sent.
-func reasonOf(err error) error {
-	if r, is := errors.AsType[refusal](err); is {
-		return r.reason
-	}
-	return err
-}
-
-// refusedAgain rewords the refusal of a retry, for which "nothing was sent" would be untrue.
-func refusedAgain(err error) error {
-	return fmt.Errorf("%w, but cannot be sent again now: %w", ErrUnconfirmed, reasonOf(err))
-}
-
-func refusedAfterApproval(err error) error {
-	return fmt.Errorf("an approval was sent, but the payment cannot be: %w", reasonOf(err))
-}
-
-// doubted rewords a refusal that rests on nodes which may be out of date.
-func doubted(err, doubt error) error {
-	if doubt == nil || !errors.Is(err, ErrRefused) {
-		return err
-	}
-	return fmt.Errorf("%w\nAs far as the nodes show, %s", doubt, reasonOf(err).Error())
-}
+type OrderError = sending.OrderError

@@ -2,58 +2,44 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math/big"
-	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// ownAuthorizationLife is how long a transaction of Send may wait for a block before the contract refuses it.
-const ownAuthorizationLife = time.Hour
+// Order is one payment across the bridge.
+type Order = sending.Order
+
+// Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
+func Deposit(to common.Address, amount protocol.Amount, reference string) Order {
+	return sending.Deposit(to, amount, reference)
+}
+
+// Burn is an order to burn backed tokens on Brindle, and release the same amount of dollars to an account on Ashgrove.
+func Burn(to common.Address, amount protocol.Amount, reference string) Order {
+	return sending.Burn(to, amount, reference)
+}
+
+// NumberedDeposit is Deposit with a numbered reference.
+func NumberedDeposit(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return sending.NumberedDeposit(to, amount, series, number)
+}
+
+// NumberedBurn is Burn with a numbered reference.
+func NumberedBurn(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return sending.NumberedBurn(to, amount, series, number)
+}
 
 // Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
-type Sent struct {
-	Tx common.Hash `json:"tx"`
-	// MinBlock is the payment's block. Pass it to the API or to another client, for an answer that includes the payment.
-	MinBlock transfer.MinBlock `json:"min_block"`
-	// Repeat means that the order had already been paid, so this call moved no money.
-	Repeat bool `json:"repeat"`
-	// OtherBridge is set if a bridge of version 1, which this one took over, carried the payment. It is that bridge's address on the source.
-	OtherBridge common.Address `json:"other_bridge,omitzero"`
-}
+type Sent = sending.Sent
 
 // Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
-	for again := false; ; again = true {
-		sent, err := c.send(ctx, key, order, true)
-		if again && errors.Is(err, ErrRefused) {
-			err = refusedAgain(err)
-		}
-		if err != nil {
-			return transfer.Transfer{}, err
-		}
-		isOurs := func(t transfer.Transfer) bool { return order.SentAs(t, key.Address(), sent.Tx) }
-		transfers, err := c.follow(ctx, sent.Tx, isOurs, options)
-		ours := slices.IndexFunc(transfers, isOurs)
-		switch {
-		case errors.Is(err, errResend):
-			service.Sleep(ctx, pollEvery)
-			continue
-		case errors.Is(err, ErrVersion1):
-			return transfer.Transfer{}, refuse("the reference has been paid in %w", err)
-		case ours < 0:
-			return transfer.Transfer{}, err
-		}
-		return transfers[ours], err
-	}
+	return c.engine.Pay(ctx, key, order, options)
 }
 
 // Send returns once the order is in a block. It is safe to call again with the same order: if the order has been paid,
@@ -62,161 +48,33 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 //
 // If the reference has paid something else, or is cancelled or expired, the error is a *UsedError.
 func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
-	return c.send(ctx, key, order, false)
+	return c.engine.Send(ctx, key, order)
 }
 
-func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) (Sent, error) {
-	if err := order.validate(c.deployment); err != nil {
-		return Sent{}, err
-	}
-	p := &payment{from: key.Address(), orders: []Order{order}, willWait: willWait}
-	allowance := &draw{owner: p.from, amount: order.Amount}
-	defer allowance.end()
-	return c.sendOnce(ctx, key, p, func(at *view, state ledgerState) (step, error) {
-		a := newAuthorization(p, at.head, state, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
-		held, err := at.fundsOf(ctx, a.From)
-		if err != nil {
-			return step{}, err
-		}
-		if order.Direction == protocol.Deposits && !held.prefersAllowance() {
-			a.TokenSignature, err = c.signForToken(held.domain, accountOf(key), a)
-		} else if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
-			return approval, err
-		}
-		return c.authorizedStep(a), err
-	})
-}
+// MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
+const MaxBatch = sending.MaxBatch
 
-// payment is some orders that one transaction is to pay. They have one direction, and distinct references.
-type payment struct {
-	from   common.Address
-	orders []Order
-	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
-	willWait bool
-	// isSigned means that its sender has signed it already, and so has decided that it is no lost transfer.
-	isSigned bool
-	found    []claim // for each order, at the last look
-}
-
-// isUsed reports whether any of the references has been used.
-func (p *payment) isUsed(ctx context.Context, at *view) (_ bool, err error) {
-	asked := make([]claim, len(p.orders))
-	for i, order := range p.orders {
-		asked[i] = claimOf(p.from, ReferenceOf(order))
-	}
-	var others []inquiry
-	if p.found == nil {
-		others = append(others, at.fundsAhead(ctx, p.from))
-	}
-	p.found, err = at.lookUp(ctx, asked, others...)
-	return slices.ContainsFunc(p.found, claim.isUsed), err
-}
-
-// sendOnce sends a payment until one of its references is used. next is called at a block where none is, and returns an
-// approval or the calldata of the payment.
-func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(*view, ledgerState) (step, error)) (Sent, error) {
-	source, admitted, isSpendable := c.source(p.orders[0].Direction), false, false
-	var trouble error
-	var epoch uint64 // of the admission, which does not outlast a repair
-	call := idempotentCall{
-		done: func(at *view) (bool, error) { return p.isUsed(ctx, at) },
-		trouble: func(err error) {
-			if trouble = err; !p.isTooLarge(err) {
-				c.reportTrouble(err)
-			}
-		},
-		next: func(at *view) (step, error) {
-			if p.isTooLarge(trouble) {
-				return step{}, refuse("%w", trouble)
-			}
-			state, err := at.state(ctx)
-			if err == nil && (!admitted || state.Epoch != epoch) {
-				err = c.preflight(ctx, at, p)
-				admitted, epoch = err == nil, state.Epoch
-			}
-			if err == nil && !isSpendable {
-				isSpendable, err = c.checkOwnAddress(ctx, at, accountOf(payer), p.from, p.orders...)
-			}
-			if err != nil {
-				return step{}, err
-			}
-			paying, err := next(at, state)
-			if err == nil && !paying.isApproval {
-				paying.To, paying.Value = state.Contracts.Endpoint, state.feesOf(p.orders)
-			}
-			return paying, err
-		},
-	}
-	for approved := false; ; {
-		at, ours, err := c.ensure(ctx, source, payer, call)
-		approved = approved || ours.isApproved
-		var sent Sent
-		if err == nil {
-			sent, err = c.resultOf(ctx, p, at, ours.hashes)
-		}
-		switch {
-		case errors.Is(err, errNotFinal) && service.Sleep(ctx, recheckEvery):
-			continue
-		case errors.Is(err, errNotFinal):
-			err = fmt.Errorf("%w: %w", err, ctx.Err())
-		case approved && errors.Is(err, ErrRefused):
-			err = refusedAfterApproval(err)
-		case err == nil && !at.isAlone:
-			c.saw(sent.MinBlock)
-		}
-		if p.isTooLarge(err) {
-			err = fmt.Errorf("%w: %w", ErrTooLarge, err)
-		}
-		return sent, err
-	}
-}
-
-func (s ledgerState) feesOf(orders []Order) *big.Int {
-	fees := new(big.Int)
-	for _, order := range orders {
-		fees.Add(fees, s.Fee(order.Amount))
-	}
-	return fees
-}
-
-// resultOf explains a look at which isUsed returned true. ours are the transactions that this call sent.
+// SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
+// none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
+// An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
+// Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
 //
-// A refusal makes its caller give up an order or rename it, so it needs uses that are final. Until then the error is errNotFinal.
-func (c *Client) resultOf(ctx context.Context, p *payment, at *view, ours []common.Hash) (sent Sent, _ error) {
-	var used []claim
-	isWhole := true // One transaction has paid exactly as all the orders say.
-	for i, one := range p.found {
-		paid := one.Payment
-		one.Conflict = paid != nil && (paid.To != p.orders[i].To || paid.Amount != p.orders[i].Amount || paid.Instant || paid.Spelling != "")
-		if isWhole = isWhole && paid != nil && !one.Conflict && paid.Tx == p.found[0].Payment.Tx; one.isUsed() {
-			used = append(used, one)
-		}
-	}
-	if paid := p.found[0].Payment; isWhole {
-		sent = Sent{paid.Tx, transfer.MinBlockOn(at.side, paid.Block), !slices.Contains(ours, paid.Tx), paid.OtherBridge}
-	}
-	switch {
-	case isWhole && (len(ours) > 0 || at.behind == nil || p.willWait):
-		return sent, nil
-	case len(ours) > 0:
-		// SECURITY: what this call sent is public, and is good again if a reorg drops the other use.
-		return Sent{}, fmt.Errorf("%w if a reorg undoes another: %w; send the same order again to learn which stands", ErrUnconfirmed, &UsedError{usesOf(used)})
-	case at.isAlone:
-		return Sent{}, fmt.Errorf("only one node says that the reference has been paid or cancelled: %w", at.behind)
-	}
-	err := c.settle(ctx, at, used)
-	for i, one := range used {
-		used[i].Conflict = one.Conflict || one.Payment != nil && one.Payment.Instant
-	}
-	switch cause := (&UsedError{usesOf(used)}); {
-	case err != nil:
-		return Sent{}, err
-	case !areFinal(used) && at.behind != nil:
-		return Sent{}, fmt.Errorf("%s, but a reorg may have undone that: %w", cause.Error(), at.behind)
-	case !areFinal(used):
-		return Sent{}, fmt.Errorf("%w, %w", cause, errNotFinal)
-	case !isWhole:
-		return Sent{}, at.refuse("%w; leave out what is used, and give each new payment a new reference", cause)
-	}
-	return sent, nil
+// It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
+// the references has been used otherwise, the error is a *UsedError that names them. It is ErrTooLarge if the ledger needs smaller batches.
+func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, error) {
+	return c.engine.SendBatch(ctx, key, orders)
 }
+
+// PayDebt makes the Vault pay a creditor all that it owes it, which works once the dollar's issuer has stopped
+// blocking that address. Anyone may call it, and the payer spends only gas. A debt that is larger than the room under
+// the caps takes several transactions. The call waits for the burst cap between them, and fails if the daily cap is spent.
+func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
+	return c.engine.PayDebt(ctx, payer, creditor)
+}
+
+// SmartAccount is a contract that holds money, such as a Safe. Pass it to this package wherever a Key is asked for.
+// An EIP-7702 account does not need one, because its own key can still send transactions.
+type SmartAccount = sending.SmartAccount
+
+// Call is a call of a contract. Value is in wei.
+type Call = sending.Call

@@ -1,137 +1,55 @@
 package client
 
 import (
-	"encoding/binary"
-	"errors"
-	"math/big"
-	"slices"
+	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 )
 
-// A transaction of the Sponsor has gas for every order to use all of its share, so that none can make the others fail.
-const (
-	maxSponsored       = 30
-	gasPerSponsored    = 400_000
-	gasAroundSponsored = 70_000
-	maxSignatureBytes  = 2_000
-)
+// Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
+type Authorization = sending.Authorization
 
-// gasAroundSignedBurns is the most that burnSigned takes apart from its orders, with three lanes that have never been used.
-const gasAroundSignedBurns = 500_000
-
-// maxSignedBurns is how many compact orders fit a transaction. A mint that is not its own token calls the token for each.
-func (l *endpoint) maxSignedBurns() int {
-	if l.Token == l.Custodian {
-		return MaxBatch
-	}
-	return 120
+// Authorize checks an order against both ledgers and signs it, for Submit within validFor. It sends nothing.
+// However often an order is signed, it is paid once. If it has been paid already, Authorize signs nothing, and
+// Submit of its result returns the transaction that paid.
+func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor time.Duration) (Authorization, error) {
+	return c.engine.Authorize(ctx, key, order, validFor)
 }
 
-// gasPerIssuersBurn is the most that a compact order takes where the mint is not its own token.
-const gasPerIssuersBurn = 120_000
-
-// fitting returns the first of some orders, as many as fit half of a block, and at least one.
-func (v *view) fitting(orders []*submitted) []*submitted {
-	gas := uint64(gasAroundSignedBurns)
-	for i, o := range orders {
-		switch {
-		case o.compact == nil:
-			gas += gasPerSponsored + gasAroundSponsored + 16*uint64(len(o.Signature)+len(o.TokenSignature))
-		case v.Token == v.Custodian:
-			gas += gasPerSignedBurn
-		default:
-			gas += gasPerIssuersBurn
-		}
-		if i > 0 && v.head.MaxGas != 0 && gas > v.head.MaxGas/2 {
-			return orders[:i]
-		}
-	}
-	return orders
+// Submit is Send for an order that somebody else has signed. The payer pays for gas and any fee.
+func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, error) {
+	return c.engine.Submit(ctx, payer, a)
 }
 
-func (a Authorization) checkForBatch(at *view) error {
-	if a.ValidBefore <= at.head.Time {
-		return at.refuse("%w", ErrTimeUp)
-	}
-	if !a.FitsBatch() {
-		return refuse("its signatures have over %d bytes, which is too much for a batch; submit it alone", maxSignatureBytes)
-	}
-	return nil
+// Result is what became of one order of SubmitBatch. Its fields are what Submit would return.
+type Result = sending.Result
+
+// SubmitBatch is Submit for any number of signed orders, of any senders and directions. It packs them into few transactions,
+// in which one bad order holds up no other, and returns a Result for each once it is in a block or refused.
+// Burns that a key has signed with a number of its window cost the least gas.
+//
+// It is safe to call again, with the orders in any grouping. It does not wait for a conflicting use of a reference to become
+// final. Until then, that order's error is a *UsedError without ErrRefused.
+func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorization) []Result {
+	return c.engine.SubmitBatch(ctx, payer, orders)
 }
 
-// compactForm returns an order as burnSigned takes it, or nil unless it is a burn that a key has signed with a number of its window.
-func (c *Client) compactForm(a Authorization, isProved bool) []byte {
-	if !a.suitsBurnSigned() || len(a.Signature) != crypto.SignatureLength || !isProved && !a.IsSignedByKey(c.deployment) {
-		return nil
-	}
-	number, _ := a.windowNumber()
-	signature := protocol.Signature(a.Signature)
-	packed := protocol.AppendUint40(protocol.AppendPayment(nil, a.To, a.Amount), a.ValidBefore)
-	packed = binary.BigEndian.AppendUint32(append(packed, a.From[:]...), uint32(number))
-	signature[32] |= (signature[64] - 27) << 7 // EIP-2098 keeps v in the top bit of s.
-	return append(packed, signature[:64]...)
+// NextInWindow returns the number after the highest that an account has used in its window. It knows nothing of orders that
+// are not yet in a block, so count on from there for those. Store the number with its order, and never ask again for a retry.
+func (c *Client) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
+	return c.engine.NextInWindow(ctx, owner)
 }
 
-// checkCompact makes the checks of burnSigned that only a trial run would make for another order.
-func (a Authorization) checkCompact(at *view, state ledgerState, held funds) error {
-	switch spender := at.spender(state); {
-	case a.Bridge != state.Contracts.Endpoint:
-		return at.refuse("it is signed for %s, and the Minter is %s", a.Bridge, state.Contracts.Endpoint)
-	case spender != common.Address{} && held.allowed[spender] < a.Amount:
-		return at.refuse("%s must first approve the mint, %s, for %s", a.From, spender, a.Amount)
-	}
-	return nil
+// CheckOrder refuses an order that is invalid regardless of the ledgers' state.
+func CheckOrder(d protocol.Deployment, order Order) error {
+	return sending.CheckOrder(d, order)
 }
 
-// carrying returns the one call that submits some orders, of which all have a compact form or none has.
-func (c *Client) carrying(at *view, state ledgerState, orders []*submitted) step {
-	next := step{Call: Call{To: state.Contracts.Endpoint, Value: new(big.Int)}, isSponsored: true, isBatch: true}
-	var lanes [protocol.Lanes][]byte
-	var calls []bindings.ISponsorOrder
-	for _, o := range orders {
-		fee, lane := state.Fee(o.Amount), state.Limits().LaneOf(o.Amount)
-		if next.Value.Add(next.Value, fee); o.compact != nil {
-			lanes[lane] = append(lanes[lane], o.compact...)
-		} else {
-			calls = append(calls, bindings.ISponsorOrder{Target: next.To, Fee: fee, Gas: gasPerSponsored, Data: c.authorizedStep(o.Authorization).Data})
-		}
-	}
-	if len(calls) == 0 {
-		next.Data, next.spareGas = minter.PackBurnSigned(lanes), gasPerRun
-		return next
-	}
-	next.To, next.Data = at.Sponsor, bridge.Sponsor.PackSubmit(calls)
-	next.runGas = 2*spareGas + uint64(len(calls)*(gasPerSponsored+gasAroundSponsored)+16*len(next.Data))
-	return next
-}
-
-// failingOf returns the orders that fail or may fail, given the output of carrying's call. burnSigned only counts those
-// that it carried out. So unless it is a suspect, one that fails goes along with the others, and is found once they are paid.
-func failingOf(orders []*submitted, output []byte) (failing []*submitted, areCertain bool, _ error) {
-	if orders[0].compact != nil {
-		burned, err := minter.UnpackBurnSigned(output)
-		switch {
-		case err != nil || burned.Int64() == int64(len(orders)):
-			return nil, true, err
-		case burned.Sign() > 0:
-			return slices.DeleteFunc(slices.Clone(orders), func(o *submitted) bool { return !o.isSuspect }), false, nil
-		}
-		return orders, true, nil
-	}
-	made, err := bridge.Sponsor.UnpackSubmit(output)
-	if err != nil || len(made) != len(orders) {
-		return nil, true, errors.New("the Sponsor does not say which orders it made")
-	}
-	for i, o := range orders {
-		if !made[i] {
-			failing = append(failing, o)
-		}
-	}
-	return failing, true, nil
+// CheckRecipient refuses the zero address and the contracts that the deployment file names. Sending refuses the bridge's others.
+func CheckRecipient(d protocol.Deployment, to common.Address) error {
+	return sending.CheckRecipient(d, to)
 }

@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/keys"
@@ -89,7 +90,7 @@ func withGateway(command *cobra.Command, path string, options recovery.Config, r
 	defer data.Close()
 	settings := config.Client(data.deployment)
 	settings.Trouble = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "still trying:", err) }
-	ledgers, err := client.Open(settings)
+	ledgers, err := sending.Open(settings)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/tools/payroll"
 	"trestle.example/trestle/protocol"
 )
@@ -65,7 +66,12 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 }
 
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
-	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
+	engine, err := sending.Open(w.Config())
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
+	options := payroll.Options{Bridge: engine, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
 	options.NewPayments, options.NewSince = p.areNew, p.newSince
 	if w.file.CacheDir == "" {
 		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
@@ -122,12 +128,12 @@ func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Op
 	case p.gateway.apiKeyFile != "":
 		return usageError(errors.New("--api-key-file needs --gateway"))
 	case p.dryRun:
-		options.Route = payroll.Direct(w.Client, nil)
+		options.Route = payroll.Direct(options.Bridge, nil)
 		options.Payer.Address, err = w.address()
 	default:
 		var key client.Key
 		if key, err = w.key(); err == nil {
-			options.Route, options.Payer.Address = payroll.Direct(w.Client, key), key.Address()
+			options.Route, options.Payer.Address = payroll.Direct(options.Bridge, key), key.Address()
 		}
 	}
 	return err

@@ -20,7 +20,7 @@ import (
 )
 
 func depositCommand() *cobra.Command {
-	s := &sending{order: client.Order{Direction: protocol.Deposits}}
+	s := &sendCommand{order: client.Order{Direction: protocol.Deposits}}
 	command := s.command("deposit", "Lock dollars, and mint backed tokens on the other chain")
 	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time, or in 26h if that is less (default 1h)")
 	command.Flags().BoolVar(&s.order.IgnoreQueue, "ignore-queue", false, "send it even if the queue ahead of it is expected to outlast its lifetime")
@@ -28,12 +28,12 @@ func depositCommand() *cobra.Command {
 }
 
 func burnCommand() *cobra.Command {
-	s := &sending{order: client.Order{Direction: protocol.Payouts}}
+	s := &sendCommand{order: client.Order{Direction: protocol.Payouts}}
 	return s.command("burn", "Burn backed tokens, and release dollars on the other chain")
 }
 
-// sending is a deposit or a burn, as the flags describe it.
-type sending struct {
+// sendCommand is a deposit or a burn, as the flags describe it.
+type sendCommand struct {
 	order      client.Order
 	to, number string
 	series     []string
@@ -49,7 +49,7 @@ type payment struct {
 	transfer.Transfer
 }
 
-func (s *sending) command(name, summary string) *cobra.Command {
+func (s *sendCommand) command(name, summary string) *cobra.Command {
 	command := walletCommand(&cobra.Command{
 		Use:   name + " AMOUNT",
 		Short: summary,
@@ -84,7 +84,7 @@ func withReplacePending(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error) {
+func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err error) {
 	order := s.order
 	if order.Amount, err = protocol.ParseAmount(args[0]); err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
@@ -159,7 +159,7 @@ type payer interface {
 	Status(context.Context, common.Hash) ([]transfer.Transfer, error)
 }
 
-func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (client.Sent, transfer.Transfer, error) {
+func (s *sendCommand) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (client.Sent, transfer.Transfer, error) {
 	sent, err := bridge.Send(ctx, key, order)
 	if err != nil {
 		return sent, transfer.Transfer{}, err
@@ -174,7 +174,7 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 }
 
 // follow returns the transfer of an order that is in a block. It has no stage if that is not known.
-func (s *sending) follow(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order, sent client.Sent) (transfer.Transfer, error) {
+func (s *sendCommand) follow(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order, sent client.Sent) (transfer.Transfer, error) {
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
 		// Pay does not know that this run may have sent something, even if another paid.

@@ -36,7 +36,7 @@ func TestARunThatHasSentSaysNeitherRefusedNorDone(t *testing.T) {
 	order := client.Deposit(common.Address{7}, protocol.Unit, "r")
 	bridge := undone{transfer.Transfer{Stage: transfer.Minted, Ref: order.Ref(), Source: transfer.Tx{Hash: common.Hash{1}}}}
 	for _, wait := range []bool{true, false} {
-		s := sending{waitFlags: waitFlags{wait: wait}}
+		s := sendCommand{waitFlags: waitFlags{wait: wait}}
 		if _, got, err := s.pay(t.Context(), &wallet{aside: io.Discard}, bridge, evmtest.Key(1), order); err == nil || exitCode(err) != 1 {
 			t.Errorf("with --wait=%t it gives %+v, %v", wait, got, err)
 		}
@@ -54,7 +54,7 @@ func (u untold) Status(context.Context, common.Hash) ([]transfer.Transfer, error
 func TestAPaymentThatTheNodesNoLongerShowIsNotSaidToStand(t *testing.T) {
 	order, gone := client.Deposit(common.Address{7}, protocol.Unit, "r"), client.ErrUnknown
 	for why, stands := range map[error]bool{client.ErrCannotTell: true, gone: false} {
-		if _, got, err := new(sending).pay(t.Context(), &wallet{aside: io.Discard}, untold{why: why}, evmtest.Key(1), order); (err == nil) != stands {
+		if _, got, err := new(sendCommand).pay(t.Context(), &wallet{aside: io.Discard}, untold{why: why}, evmtest.Key(1), order); (err == nil) != stands {
 			t.Errorf("after %q it gives %+v, %v", why, got, err)
 		}
 	}
@@ -68,7 +68,7 @@ func (outrun) Send(context.Context, client.Key, client.Order) (client.Sent, erro
 }
 
 func TestARunThatLostARaceIsNotRefusedOnceAReorgUndoesTheWinner(t *testing.T) {
-	s, order := sending{waitFlags: waitFlags{wait: true}}, client.Deposit(common.Address{7}, protocol.Unit, "r")
+	s, order := sendCommand{waitFlags: waitFlags{wait: true}}, client.Deposit(common.Address{7}, protocol.Unit, "r")
 	if _, _, err := s.pay(t.Context(), &wallet{aside: io.Discard}, outrun{}, evmtest.Key(1), order); err == nil || exitCode(err) != 1 {
 		t.Errorf("it gives %v", err)
 	}
@@ -113,7 +113,7 @@ func TestAKeystoreThatWillNotOpenIsAMistakeInTheFile(t *testing.T) {
 }
 
 func TestAQuoteToTheZeroAddressIsRefused(t *testing.T) {
-	s := sending{to: common.Address{}.Hex(), quote: true}
+	s := sendCommand{to: common.Address{}.Hex(), quote: true}
 	if err := s.run(t.Context(), &wallet{}, []string{"5"}); exitCode(err) != 2 || !strings.Contains(err.Error(), "zero address") {
 		t.Errorf("it gives %v", err)
 	}

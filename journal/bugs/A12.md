@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom)$' && go test ./client ./cmd/trestle ./internal/services/api/index -count 1 -run '^(TestAnExpiredDepositDoesNotWaitForTheDailyCap|TestAVoidedTransferExitsByWhoGotTheMoney|TestAVoidedTransferSaysWhoGotTheMoney|TestAVoidedTransferTakesNoRoomUnderTheCaps)$' && go test ./client -count 1 -run '^(TestALaterRepairDoesNotChangeWhoGotAVoidedTransfersMoney)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom)$' && go test ./internal/engine/following ./cmd/trestle ./internal/services/api/index -count 1 -run '^(TestAnExpiredDepositDoesNotWaitForTheDailyCap|TestAVoidedTransferExitsByWhoGotTheMoney|TestAVoidedTransferSaysWhoGotTheMoney|TestAVoidedTransferTakesNoRoomUnderTheCaps)$' && go test ./internal/engine/following -count 1 -run '^(TestALaterRepairDoesNotChangeWhoGotAVoidedTransfersMoney)$'
 
 # `voided` did not say who got the money, and `cap` was said for `delivery`
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api/index -count 1 -run '^TestMoneyThatWasNeverPaidIsNotCalledReleased$' && go test ./client -count 1 -run '^(TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts|TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid|TestTheRefundOfADisplacedDepositIsNotTakenForAStruckOne)$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestMoneyThatWasNeverPaidIsNotCalledReleased$' && go test ./internal/engine/following -count 1 -run '^(TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts|TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid|TestTheRefundOfADisplacedDepositIsNotTakenForAStruckOne)$'
 
 # A voided refund was called released and final
 

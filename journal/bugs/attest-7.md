@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/coordinator ./client ./internal/services/api -run 'HeightThat.*HasPassed'
+Test: go test ./internal/services/coordinator ./internal/engine/following ./internal/services/api -run 'HeightThat.*HasPassed'
 
 # One liar beside one lagging node freezes large transfers that three honest signers have signed
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestTheLogsThatAStatusComparesDoNotGrowWithADeliverysRecipients|TestAStatusReadsItsReceiptAgainOnlyIfAReorgReplacesItsBlock)$'
+Test: go test ./internal/engine/following -count 1 -run '^(TestTheLogsThatAStatusComparesDoNotGrowWithADeliverysRecipients|TestAStatusReadsItsReceiptAgainOnlyIfAReorgReplacesItsBlock)$'
 
 # Nine true answers of the outside check took 3.0 to 4.9 s
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestAnOrderThatIsAcceptedKeepsItsReferenceWhenStored)$'
+Test: go test ./internal/engine/sending -count 1 -run '^(TestAnOrderThatIsAcceptedKeepsItsReferenceWhenStored)$'
 
 # A reference that is not UTF-8 changed when stored, and paid twice
 

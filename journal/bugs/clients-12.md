@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAfterATakeoverNoOldReferencePaysAgain$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestAfterATakeoverNoOldReferencePaysAgain$'
 
 # An order's creation time could make its reference pay twice
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestALargeDebtIsPaidInFewParts)$' && go test ./client -count 1 -run '^(TestADebtThatARepairStruckIsNotCalledPaid)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestALargeDebtIsPaidInFewParts)$' && go test ./internal/engine/following -count 1 -run '^(TestADebtThatARepairStruckIsNotCalledPaid)$'
 
 # `PayDebt` failed half-way through a large debt, and called a struck one paid
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestABalanceShowsNoDebtThatASuccessorHasPaid)$'
+Test: go test ./internal/engine/following -count 1 -run '^(TestABalanceShowsNoDebtThatASuccessorHasPaid)$'
 
 # After a handover, `balance` showed a debt that had been paid
 

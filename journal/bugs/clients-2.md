@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./client -count 1 -run '^TestALagThatTheClockHidesMakesNoAnswerFalse$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./internal/engine/sending -count 1 -run '^TestALagThatTheClockHidesMakesNoAnswerFalse$'
 
 # A minted transfer was said to have "moved no money"
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestTheRefundsOfEqualDisplacedDepositsStand)$'
+Test: go test ./internal/engine/following -count 1 -run '^(TestTheRefundsOfEqualDisplacedDepositsStand)$'
 
 # The true refunds of two equal, displaced deposits were called voided
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
+Test: go test ./internal/engine/sending -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # A slow clock hides nodes of both ledgers that lag by as much
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs$'
+Test: go test ./internal/engine/following -count 1 -run '^TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs$'
 
 # Between the two ends' repairs, the client called a true refund voided
 

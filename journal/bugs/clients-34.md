@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent$'
+Test: go test ./internal/engine/following -count 1 -run '^TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent$'
 
 # A transaction was said to have sent nothing, on the word of any view
 

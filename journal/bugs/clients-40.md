@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A late refusal did not wait for signers that were back
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestAClientNeverAnswersFromBeforeItsOwnPayment|TestALagThatTheClockHidesMakesNoAnswerFalse)$'
+Test: go test ./internal/engine/sending -count 1 -run '^(TestAClientNeverAnswersFromBeforeItsOwnPayment|TestALagThatTheClockHidesMakesNoAnswerFalse)$'
 
 # Behind a load balancer, a refusal could rest on the node that was cut off
 

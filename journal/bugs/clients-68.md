@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A busy client's question chases the signers' latest heads
 

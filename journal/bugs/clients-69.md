@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A signer that has yet to read a block counts as no further on than any
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestABatchGoesAfterAReorgFreesEarlierNonces)$' && go test ./client -count 1 -run '^(TestAWaitEndsWhenAReorgLeavesItsTransactionInThePool)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestABatchGoesAfterAReorgFreesEarlierNonces)$' && go test ./internal/engine/following -count 1 -run '^(TestAWaitEndsWhenAReorgLeavesItsTransactionInThePool)$'
 
 # Batches hung after a reorg
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased$'
+Test: go test ./internal/engine/following -count 1 -run '^TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased$'
 
 # The client called a forged refund released that a plan had set off against a restoration
 

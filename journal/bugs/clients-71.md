@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid$'
+Test: go test ./internal/engine/following -count 1 -run '^TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid$'
 
 # A burn stays voided after a plan has set a forgery off against its wrong strike
 

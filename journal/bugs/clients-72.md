@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^TestALagThatTheClockHidesMakesNoAnswerFalse$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestALagThatTheClockHidesMakesNoAnswerFalse$'
 
 # A ledger that stamps its blocks ahead hides as much lag
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run TestSponsoredOrdersPayALedgersChargeForData
+Test: go test ./internal/engine/sending -count 1 -run TestSponsoredOrdersPayALedgersChargeForData
 
 # Sponsored orders ran out of gas on a chain that charges for data, and were blamed for it
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestAnExpiredNumberIsFoundAgainAfterTooDeepAReorgHasMovedIt
+Test: go test ./internal/engine/sending -run TestAnExpiredNumberIsFoundAgainAfterTooDeepAReorgHasMovedIt
 
 # After too deep a reorg, a busy sender's paid orders stayed `sent` until the gateway was restarted
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/tools/repair -run 'AddUpToWhatArrived|WhichOfTwoEqualBurns' && scripts/forge test --match-test WhatItIsDeliveredWith
+Test: go test ./internal/engine/following ./internal/tools/repair -run 'AddUpToWhatArrived|WhichOfTwoEqualBurns' && scripts/forge test --match-test WhatItIsDeliveredWith
 
 # In a wind-down, `paid_out` can be a millionth low
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestWhatWasReadOutlastsItsContext
+Test: go test ./internal/engine/reading -run TestWhatWasReadOutlastsItsContext
 
 # A call that was cancelled could crash the gateway
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api -run TestAVoidDepositDoesNotMake; npx tsx --test sdk/test/lanes.test.ts
+Test: go test ./internal/engine/sending ./internal/services/api -run TestAVoidDepositDoesNotMake; npx tsx --test sdk/test/lanes.test.ts
 
 # A void deposit behind a stalled one had small deposits refused
 

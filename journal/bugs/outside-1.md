@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api -count 1 -run '^TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault$'
+Test: go test ./internal/engine/following ./internal/services/api -count 1 -run '^TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault$'
 
 # After a reorg to a shorter branch, a minted deposit was said to be in the Vault
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # An answer waits 10 s after restarted signers are back
 

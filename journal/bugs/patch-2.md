@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestAnOrderLikeALostTransferIsRefusedUnlessItIsNew
+Test: go test ./internal/engine/sending -run TestAnOrderLikeALostTransferIsRefusedUnlessItIsNew
 
 # After a repair, `--quote` said that an order fits which was then refused
 

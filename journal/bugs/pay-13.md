@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuses/dead_ends' && go test ./client -run ContractsOfBothLedgers
+Test: make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuses/dead_ends' && go test ./internal/engine/sending -run ContractsOfBothLedgers
 
 # The SDK sends money to a contract of the bridge
 

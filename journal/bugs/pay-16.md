@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestADepositAndABurnWithOneReference
+Test: go test ./internal/engine/sending -run TestADepositAndABurnWithOneReference
 
 # `SubmitBatch` said that a burn which it had just paid moved no money
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api ./transfer -run 'NineLargeDeposits|RestsOnUnread|TestReadAhead'
+Test: go test ./internal/engine/sending ./internal/services/api ./transfer -run 'NineLargeDeposits|RestsOnUnread|TestReadAhead'
 
 # Eight or more large deposits that fit, ahead of one that did not, had small ones refused
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run 'WithoutAnyRecord|LikeALostOne|RepairsLogs'; go test ./client -run LikeALost; go test -C lab ./e2e/sdk -run RepairedReorg
+Test: go test ./internal/tools/payroll -run 'WithoutAnyRecord|LikeALostOne|RepairsLogs'; go test ./internal/engine/sending -run LikeALost; go test -C lab ./e2e/sdk -run RepairedReorg
 
 # After a deep reorg, a payment without any record was paid again
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestABatchLeavesOutOnlyItsBadOrdersHoweverMany
+Test: go test ./internal/engine/sending -run TestABatchLeavesOutOnlyItsBadOrdersHoweverMany
 
 # Payments that became unpayable delayed good ones of their batch
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api -count 1 -run '^(TestABackdatedReleaseIsAnnouncedOnceItsBurnIsIndexed|TestABackdatedDeliveryIsNotCutShort)$'
+Test: go test ./internal/engine/following ./internal/services/api -count 1 -run '^(TestABackdatedReleaseIsAnnouncedOnceItsBurnIsIndexed|TestABackdatedDeliveryIsNotCutShort)$'
 
 # After a stall and a catch-up, streams and webhooks lost a release's `delivered` and `final`
 

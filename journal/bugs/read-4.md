@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api ./client -run AQuoteDoesNotFit
+Test: go test ./internal/services/api ./internal/engine/sending -run AQuoteDoesNotFit
 
 # A quote says `fits` of a payment that the clients refuse
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api -count 1 -run '^(TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault|TestAShorterBranchHoldsNoMintedDeposit)$'
+Test: go test ./internal/engine/following ./internal/services/api -count 1 -run '^(TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault|TestAShorterBranchHoldsNoMintedDeposit)$'
 
 # A reorg to a shorter branch turned "minted, final" into "held, not final"
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api -count 1 -run '^(TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault|TestAShorterBranchHoldsNoMintedDeposit)$'
+Test: go test ./internal/engine/following ./internal/services/api -count 1 -run '^(TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault|TestAShorterBranchHoldsNoMintedDeposit)$'
 
 # While both ends were paused, a shorter branch still made a minted deposit `held`
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/tools/admin -count 1 -run '^TestOneNodeOfTwo(IsNotBelieved|CannotConfirmAPause)AgainstTheOther$'
+Test: go test ./internal/engine/sending ./internal/tools/admin -count 1 -run '^TestOneNodeOfTwo(IsNotBelieved|CannotConfirmAPause)AgainstTheOther$'
 
 # Of two nodes that differed, the one that claimed more blocks was believed
 

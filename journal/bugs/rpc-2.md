@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge|TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe)$'
+Test: go test ./internal/engine/following -count 1 -run '^(TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge|TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe)$'
 
 # The client could not follow a transaction whose receipt was too large
 

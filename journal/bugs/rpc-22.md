@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestOneNodeOfTwoIsNotBelievedAgainstTheOther$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestOneNodeOfTwoIsNotBelievedAgainstTheOther$'
 
 # One of two nodes was believed alone, while a slow one differed
 

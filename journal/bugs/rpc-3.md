@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestOneLiarOfThreeCannotHaveTheClientCall.*$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestOneLiarOfThreeCannotHaveTheClientCall.*$'
 
 # One node of three had the client report a payment that never happened
 

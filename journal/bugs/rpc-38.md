@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAnOldTransferUnderATagHasABoundedCostOverHTTP$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestAnOldTransferUnderATagHasABoundedCostOverHTTP$'
 
 # A provider's quota could keep a command from ever linking the tag
 

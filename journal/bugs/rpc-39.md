@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # Behind a load balancer, a node that had stopped could deny a transaction
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # Behind a load balancer that splits or refuses batches, a node that lags could deny a transaction
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # A load balancer that chooses a node by the hash can deny a transaction
 

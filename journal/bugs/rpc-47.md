@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^TestARemovedRepairIsNotNamedBehindALoadBalancer$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestARemovedRepairIsNotNamedBehindALoadBalancer$'
 
 # Behind a load balancer, a status named a repair that a reorg had removed
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestOneLiarOfThreeCannotShowADepositAsOnItsWay|TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer|TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown)$'
+Test: go test ./internal/engine/sending -count 1 -run '^(TestOneLiarOfThreeCannotShowADepositAsOnItsWay|TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer|TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown)$'
 
 # One node of three could mislead the client about what had not ended
 

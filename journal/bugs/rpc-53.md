@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^(TestAnOldTransferUnderATagHasABoundedCostOverHTTP|TestAReleaseThatAReorgRemovedIsNotFinalBehindALoadBalancer|TestAReceiptFromAReplacedBlockIsNoDelivery)$'
+Test: go test ./internal/engine/sending -count 1 -run '^(TestAnOldTransferUnderATagHasABoundedCostOverHTTP|TestAReleaseThatAReorgRemovedIsNotFinalBehindALoadBalancer|TestAReceiptFromAReplacedBlockIsNoDelivery)$'
 
 # Under a tag, an old transfer cannot be told at a bounded cost through a pruned HTTP node
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAnAnswerTakesFewRequests$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestAnAnswerTakesFewRequests$'
 
 # Over HTTP, no transaction was denied while a ledger was quiet
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
+Test: go test ./internal/engine/sending -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # On a quiet ledger, a stopped node could deny the payment of a debt
 

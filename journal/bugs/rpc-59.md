@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
+Test: go test ./internal/engine/following -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
 
 # The client of a retired Vault gave no denial on a quiet ledger, if an earlier Vault had paid a debt
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
+Test: go test ./internal/engine/following -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
 
 # The status of a handover that also pays debts left out what the successor paid
 

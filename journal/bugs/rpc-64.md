@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
+Test: go test ./internal/engine/following -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
 
 # Without a receipt, a node that lags can hide what a successor paid in the handover
 

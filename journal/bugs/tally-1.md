@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api ./transfer -run 'ThatCannotMove|TestQueueWait'
+Test: go test ./internal/engine/sending ./internal/services/api ./transfer -run 'ThatCannotMove|TestQueueWait'
 
 # Two large deposits that waited for the cap had every small one refused
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestSignedDepositsAreJudged
+Test: go test ./internal/engine/sending -run TestSignedDepositsAreJudged
 
 # The gateway locked customers' deposits past the daily cap
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run ContractsOfBothLedgers
+Test: go test ./internal/engine/sending -run ContractsOfBothLedgers
 
 # The command and the gateway pay the source's Governance and References
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -run TestASlowerFeed
+Test: go test ./internal/engine/following -run TestASlowerFeed
 
 # A status said "2 of 3" signatures of a transfer that had three
 

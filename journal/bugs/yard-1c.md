@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./client ./internal/services/gateway/treasury -run 'TestARepairVoidsSignedOrders|TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause' && go test ./internal/tools/admin -run TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery
+Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./internal/engine/sending ./internal/services/gateway/treasury -run 'TestARepairVoidsSignedOrders|TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause' && go test ./internal/tools/admin -run TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery
 
 # A dropped order or treasury batch paid again after a repair
 

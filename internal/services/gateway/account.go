@@ -9,11 +9,12 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 )
 
 // account keeps an address's balances, so that neither a request nor a scrape has to ask a node.
 type account struct {
-	bridge  *client.Client
+	bridge  *sending.Client
 	address common.Address
 	balance atomic.Pointer[client.Balance]
 	// sawBlock is told the time of the newer of the two blocks, before their balances are kept.

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/keys"
@@ -35,7 +36,7 @@ const (
 type Surroundings struct {
 	Deployment      protocol.Deployment
 	Key, SponsorKey client.Key
-	Bridge          *client.Client
+	Bridge          *sending.Client
 	BookLedgers     [len(protocol.Sides)]statement.Ledger
 	OpenStore       func(context.Context) (*store.Store, error)
 	Screen          dispatch.Screener // or nil
@@ -92,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	if around.Screen, err = config.Screening.Open(); err != nil {
 		return err
 	}
-	if around.Bridge, err = client.Open(config.Client(svc.Deployment)); err != nil {
+	if around.Bridge, err = sending.Open(config.Client(svc.Deployment)); err != nil {
 		return err
 	}
 	defer around.Bridge.Close()

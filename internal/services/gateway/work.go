@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
@@ -72,7 +72,7 @@ func (r *Replica) tasks(db *store.Store) ([]task, error) {
 		Store: db, Client: r.Bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
 		Screen: r.Screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			room := new(client.SharedRoom)
+			room := new(sending.SharedRoom)
 			carriers, err := payer.Carriers(term, room)
 			for _, direction := range protocol.Directions {
 				carriers = append(carriers, sponsor.New(r.Bridge, db, r.SponsorKey, direction, room, r.Log))

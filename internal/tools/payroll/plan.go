@@ -12,13 +12,14 @@ import (
 	"github.com/gofrs/flock"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
 // Options describe a run.
 type Options struct {
-	Bridge *client.Client
+	Bridge *sending.Client
 	Path   string
 	Rows   []*Row // as Load returned them; the run updates their outcomes
 	Payer  Payer

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 )
 
@@ -29,12 +30,12 @@ type Route interface {
 
 // direct sends batches with the payer's own key.
 type direct struct {
-	bridge *client.Client
+	bridge *sending.Client
 	key    client.Key
 }
 
 // Direct returns the route of a key. A run that is only planned needs none.
-func Direct(bridge *client.Client, key client.Key) Route { return direct{bridge, key} }
+func Direct(bridge *sending.Client, key client.Key) Route { return direct{bridge, key} }
 
 func (direct) reserve(protocol.Direction) protocol.Amount { return 0 }
 

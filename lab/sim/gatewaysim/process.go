@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
@@ -132,8 +133,8 @@ func (p *process) quorum(side protocol.Side) *ethrpc.Quorum {
 	return ethrpc.NewQuorum(nodes...)
 }
 
-func (p *process) openClient() *client.Client {
-	return must.Get(client.OpenThrough(client.Config{Deployment: p.w.bridge.Deployment}, p.quorum))
+func (p *process) openClient() *sending.Client {
+	return must.Get(sending.OpenThrough(client.Config{Deployment: p.w.bridge.Deployment}, p.quorum))
 }
 
 func (p *process) openStore(ctx context.Context) (*store.Store, error) {

@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/knownbug"
@@ -17,7 +18,7 @@ import (
 func (w *world) sealInstant(text string) []store.ID {
 	ids := w.accept(invoice(payments.Instant, text))
 	member := store.Member{Seq: 1, Tag: ids[0].Tag(), Tail: ids[0].Tail(), Sender: company.Address(), Recipient: shop, Amount: dollar, Ref: client.Text(text).Ref()}
-	batch := store.Batch{Queue: store.Instant, Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}}
+	batch := store.Batch{Queue: store.Instant, Link: reading.NewLink(reading.LinkHash{}), Members: []store.Member{member}}
 	must.Get(must.Get(w.db.Lease(w.Context(), "old", time.Second)).Seal(w.Context(), []store.Batch{batch}, nil))
 	return ids
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -44,7 +45,7 @@ func (q *sealer) spareMade(ctx context.Context, queued []store.Payment, verdicts
 		}
 	}
 	for _, v := range trial.Verdicts {
-		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) || v.Reason.Code == string(client.Unreadable) {
+		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) || v.Reason.Code == string(sending.Unreadable) {
 			instead[v.Seq] = v
 		}
 	}

@@ -9,8 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -25,7 +26,7 @@ const (
 // Options are what a Dispatcher works with.
 type Options struct {
 	Store   *store.Store
-	Client  *client.Client
+	Client  *sending.Client
 	Replica string
 	// IsAlone means that no other replica can use the database.
 	IsAlone bool
@@ -42,7 +43,7 @@ type Options struct {
 // Dispatcher is one replica's part in sealing, sending and following, all of which it does only while it has the lease.
 type Dispatcher struct {
 	options   Options
-	tracker   *client.Tracker
+	tracker   *following.Tracker
 	metrics   metrics
 	isLeader  atomic.Bool
 	gaveWayAt atomic.Pointer[time.Time]

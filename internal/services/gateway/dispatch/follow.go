@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -58,7 +58,7 @@ type followed struct {
 
 // findings are what a visit leaves behind.
 type findings struct {
-	watch      *client.Watch // nil once every member has ended, and until an inherited batch is reviewed
+	watch      *following.Watch // nil once every member has ended, and until an inherited batch is reviewed
 	isInFlight bool
 	// hasUnwatched means that a member was passed over. Its watch does not show when a retry pays it.
 	hasUnwatched bool
@@ -131,13 +131,13 @@ func (f *follower) run(ctx context.Context) {
 				failure = b.failure
 			}
 			switch urgency := f.urgencyOf(b, now); {
-			case urgency == client.Moved && b.isInFlight:
+			case urgency == following.Moved && b.isInFlight:
 				f.begin(ctx, b, toFindInBlock, again)
-			case urgency == client.Moved && b.failure == nil: // Batches that keep failing must not crowd out the others.
+			case urgency == following.Moved && b.failure == nil: // Batches that keep failing must not crowd out the others.
 				f.begin(ctx, b, toCatchUp, again)
-			case urgency != client.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
+			case urgency != following.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
 				doubtful = b
-			case urgency == client.Unchanged && !b.isVisited && !b.isStale && !b.hasUnwatched:
+			case urgency == following.Unchanged && !b.isVisited && !b.isStale && !b.hasUnwatched:
 				b.final = final
 			}
 		}
@@ -149,14 +149,14 @@ func (f *follower) run(ctx context.Context) {
 	})
 }
 
-func (f *follower) urgencyOf(b *followed, now time.Time) client.Urgency {
+func (f *follower) urgencyOf(b *followed, now time.Time) following.Urgency {
 	switch {
 	case b.isVisited || b.failure != nil && now.Sub(b.visitedAt) < retryAfter:
-		return client.Unchanged
+		return following.Unchanged
 	case b.isStale:
-		return client.Moved
+		return following.Moved
 	case b.watch == nil:
-		return client.Doubtful
+		return following.Doubtful
 	}
 	return f.tracker.Due(b.watch, now)
 }

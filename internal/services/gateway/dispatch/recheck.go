@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -25,7 +25,7 @@ var errNewer = errors.New("they are for the next check")
 
 // Recheck puts each payment in doubt whose end the ledgers no longer show, however long ago it ended. Without a reorg that is deeper than
 // a lane waits, it only compares the hashes of some blocks. It keeps its progress if it is interrupted, and any program may call it.
-func Recheck(ctx context.Context, tracker *client.Tracker, db *store.Store) error {
+func Recheck(ctx context.Context, tracker *following.Tracker, db *store.Store) error {
 	branches, err := tracker.Branches(ctx)
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func Recheck(ctx context.Context, tracker *client.Tracker, db *store.Store) erro
 }
 
 // lastStanding returns the newest checkpoint whose blocks the ledgers have, or zero, and drops the later ones.
-func lastStanding(ctx context.Context, branches *client.Branches, db *store.Store) (none store.Checkpoint, _ error) {
+func lastStanding(ctx context.Context, branches *following.Branches, db *store.Store) (none store.Checkpoint, _ error) {
 	for limit := 1; ; limit = checkpointsAtOnce {
 		page, err := db.Checkpoints(ctx, limit)
 		if len(page) < limit {
@@ -71,7 +71,7 @@ func lastStanding(ctx context.Context, branches *client.Branches, db *store.Stor
 }
 
 // recheckEnds asks the ledgers about those of some ends that were seen on a branch which a reorg has left.
-func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.Branches, db *store.Store, ends store.Ends) (err error) {
+func recheckEnds(ctx context.Context, tracker *following.Tracker, branches *following.Branches, db *store.Store, ends store.Ends) (err error) {
 	stands := map[transfer.AsOf]bool{}
 	for seq := range ends.BySeq {
 		stands[ends.BySeq[seq].AsOf] = false
@@ -118,7 +118,7 @@ func recheckEnds(ctx context.Context, tracker *client.Tracker, branches *client.
 }
 
 // Look returns what the ledgers now show of each of a batch's members. One that is in no block is Sending.
-func Look(ctx context.Context, tracker *client.Tracker, batch store.Batch) ([]payments.Progress, error) {
+func Look(ctx context.Context, tracker *following.Tracker, batch store.Batch) ([]payments.Progress, error) {
 	batch.After = 0 // A deep reorg can move a batch to before the block at which it was planned.
 	tracked, least := trackedOf(batch, batch.Members, nil)
 	shown := make([]payments.Progress, len(tracked))

@@ -7,8 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -18,7 +19,7 @@ var forReorg = payments.Reason{Code: store.LedgerBusy, Message: "A reorg has dro
 
 // visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed. With the last visit's Watch,
 // it asks only about the lanes that have moved.
-func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (findings, error) {
+func (l *leader) visit(ctx context.Context, number int64, last *following.Watch) (findings, error) {
 	batch, debts, err := l.options.Store.BatchWithDebts(ctx, number)
 	if err != nil {
 		return findings{}, fmt.Errorf("read batch %d: %w", number, err)
@@ -65,7 +66,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		return findings{}, nil
 	}
 	batch.Members = members
-	hasUnwatched := slices.ContainsFunc(tracked, func(t client.Tracked) bool { return t.IsUnlikely })
+	hasUnwatched := slices.ContainsFunc(tracked, func(t following.Tracked) bool { return t.IsUnlikely })
 	lacksOrder := batch.Queue >= store.SponsoredDeposits && slices.ContainsFunc(members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
 	return findings{
 		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
@@ -79,7 +80,7 @@ func (l *leader) cannotRunAgain(ctx context.Context, batch store.Batch, members 
 	side := batch.Queue.Source()
 	if !batch.IsCarried || batch.Queue >= store.SponsoredDeposits || !slices.ContainsFunc(members, isExpected) {
 		return false, nil
-	} else if batch.Link == (client.Link{}) { // Its payments were found in the block after After.
+	} else if batch.Link == (reading.Link{}) { // Its payments were found in the block after After.
 		least[side] = max(least[side], batch.After+1)
 		return true, nil
 	}
@@ -94,11 +95,11 @@ func (l *leader) cannotRunAgain(ctx context.Context, batch store.Batch, members 
 }
 
 // trackedOf returns what to ask a Tracker about some members of a batch, and the blocks that it must have reached.
-func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tracked []client.Tracked, least transfer.MinBlock) {
-	tracked = make([]client.Tracked, len(members))
+func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tracked []following.Tracked, least transfer.MinBlock) {
+	tracked = make([]following.Tracked, len(members))
 	for i := range members {
 		m := &members[i]
-		tracked[i] = client.Tracked{
+		tracked[i] = following.Tracked{
 			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Queue == store.Instant,
 			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
 		}
@@ -108,14 +109,14 @@ func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tr
 }
 
 // keepDebts stores what has been learned of the debts of some members.
-func (l *leader) keepDebts(ctx context.Context, number int64, stored store.Debts, members []store.Member, tracked []client.Tracked) error {
+func (l *leader) keepDebts(ctx context.Context, number int64, stored store.Debts, members []store.Member, tracked []following.Tracked) error {
 	debts := store.Debts{}
 	for i := range tracked {
 		if tracked[i].Parked != nil {
 			debts[members[i].Seq] = tracked[i].Parked
 		}
 	}
-	if maps.EqualFunc(stored, debts, func(a, b *client.Parked) bool { return a.Position == b.Position && slices.Equal(a.Legs, b.Legs) }) {
+	if maps.EqualFunc(stored, debts, func(a, b *following.Parked) bool { return a.Position == b.Position && slices.Equal(a.Legs, b.Legs) }) {
 		return nil
 	}
 	return l.term.SaveDebts(ctx, number, debts)

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
@@ -75,7 +76,7 @@ func (w *world) start(name string) *replica {
 	d := dispatch.New(dispatch.Options{
 		Store: db, Client: c, Replica: name, Screen: w.screen, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) (carriers []dispatch.Carrier, err error) {
-			room := new(client.SharedRoom)
+			room := new(sending.SharedRoom)
 			if !w.lacksTreasury {
 				carriers, err = own.Carriers(ctx, room)
 			}

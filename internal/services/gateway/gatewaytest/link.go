@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -31,10 +32,10 @@ type Link struct {
 }
 
 // Connect returns a new client, which the caller must close, and its link.
-func (l *Ledgers) Connect() (*client.Client, *Link) {
+func (l *Ledgers) Connect() (*sending.Client, *Link) {
 	link, config := &Link{ledgers: l}, client.Config{Deployment: l.Deployment}
 	config.Brindle.MaxHeadAge.Duration = l.MaxHeadAge
-	return must.Get(client.OpenThrough(config, func(side protocol.Side) *ethrpc.Quorum {
+	return must.Get(sending.OpenThrough(config, func(side protocol.Side) *ethrpc.Quorum {
 		return ethrpc.NewQuorum(link.node(side))
 	})), link
 }

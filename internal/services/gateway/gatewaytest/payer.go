@@ -12,8 +12,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/sponsor"
@@ -30,7 +30,7 @@ var Treasury = evmtest.Key("treasury")
 // Payer is a replica that pays from the Treasury, without its HTTP server.
 type Payer struct {
 	*Link
-	Client *client.Client
+	Client *sending.Client
 	Store  *store.Store
 	Books  *statement.Books
 	// Kill stops it, and leaves its lease to run out.
@@ -66,7 +66,7 @@ func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, scre
 	d := dispatch.New(dispatch.Options{
 		Store: p.Store, Client: p.Client, Replica: folder, Screen: screen, Followed: p.Books.Keep, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			room := new(client.SharedRoom)
+			room := new(sending.SharedRoom)
 			carriers, err := account.Carriers(ctx, room)
 			for _, direction := range sponsored {
 				carriers = append(carriers, sponsor.New(p.Client, p.Store, Treasury, direction, room, log))

@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -23,7 +24,7 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
-		var ran client.ChainEnd
+		var ran reading.ChainEnd
 		s := New(Options{Store: db, APIKeys: []APIKey{caller}, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
 		for queue, request := range map[store.Queue]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
@@ -35,13 +36,13 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 				return err
 			}
 			_ = cancel()
-			link := client.NewLink(ran.Hash)
+			link := reading.NewLink(ran.Hash)
 			must.Get(term.Seal(ctx, []store.Batch{{Queue: store.Instant, Link: link}}, nil))
 			if err := cancel(); err == nil || s.explain(err).Status != http.StatusServiceUnavailable {
 				t.Errorf("before the link has run, cancelling one of the %s gives %v", queue, err)
 			}
-			ran = client.ChainEnd{Hash: link.Hash(), Block: 1}
-			must.NoError(t, db.ReleaseEnds(ctx, client.ChainEnds{Final: [...]client.ChainEnd{ran, ran, ran}}))
+			ran = reading.ChainEnd{Hash: link.Hash(), Block: 1}
+			must.NoError(t, db.ReleaseEnds(ctx, reading.ChainEnds{Final: [...]reading.ChainEnd{ran, ran, ran}}))
 			must.NoError(t, cancel())
 		}
 	})
@@ -64,7 +65,7 @@ func TestNoPaymentIsTakenLongAfterTheLastLink(t *testing.T) {
 			t.Error("it does not stop after two minutes")
 		}
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
-		must.Get(term.Seal(ctx, []store.Batch{{Queue: store.Instant, Link: client.NewLink(client.LinkHash{})}}, nil))
+		must.Get(term.Seal(ctx, []store.Batch{{Queue: store.Instant, Link: reading.NewLink(reading.LinkHash{})}}, nil))
 		if isRefusedAfter(0) {
 			t.Error("it does not go on after a link")
 		}

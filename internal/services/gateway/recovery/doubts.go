@@ -9,8 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -26,7 +27,7 @@ type Doubt struct {
 	// MayRun means that a transaction which the gateway has signed can still make it, or that it is an order which was given up and has not expired.
 	MayRun bool
 	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
-	Like   []client.Orphan
+	Like   []following.Orphan
 	Unread error
 }
 
@@ -77,7 +78,7 @@ var errRepairUnknown = errors.New("the nodes do not show whether a repair is due
 
 // mayBeUnrepaired reports whether a repair that is still to come may let the payment stand.
 func (d *Doubt) mayBeUnrepaired() bool {
-	return errors.Is(d.Unread, client.ErrUnrepaired) || errors.Is(d.Unread, errRepairUnknown)
+	return errors.Is(d.Unread, following.ErrUnrepaired) || errors.Is(d.Unread, errRepairUnknown)
 }
 
 // evidence is what one ledger shows of all doubts.
@@ -96,7 +97,7 @@ func (c Config) readEvidence(ctx context.Context, side protocol.Side) (e evidenc
 		return e, err
 	}
 	orphans, unread := c.Client.OrphansSince(ctx, side, time.Time{})
-	if _, due := c.Client.Orphans(ctx, side, c.Key.Address(), ends.Last.Block); errors.Is(due, client.ErrUnrepaired) { // Nobody may have paused yet.
+	if _, due := c.Client.Orphans(ctx, side, c.Key.Address(), ends.Last.Block); errors.Is(due, following.ErrUnrepaired) { // Nobody may have paused yet.
 		unread = due
 	} else if due != nil {
 		unread = fmt.Errorf("%w: %w", errRepairUnknown, due)
@@ -151,7 +152,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 }
 
 // look returns the transfers that the ledgers show for each member: under its reference, and under those that it had in earlier batches.
-func look(ctx context.Context, tracker *client.Tracker, one store.Doubted) (map[int64][]payments.Progress, error) {
+func look(ctx context.Context, tracker *following.Tracker, one store.Doubted) (map[int64][]payments.Progress, error) {
 	copies := one.Batch
 	copies.Members = nil
 	for i := range one.Members {
@@ -178,7 +179,7 @@ func look(ctx context.Context, tracker *client.Tracker, one store.Doubted) (map[
 
 func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress) []Doubt {
 	// A batch without a link was sealed after a cut, which has shut out whatever was signed for its payments.
-	mayRun := e.undecided == 0 || one.Link != client.Link{} && (e.undecided <= one.Number || !one.IsCarried)
+	mayRun := e.undecided == 0 || one.Link != reading.Link{} && (e.undecided <= one.Number || !one.IsCarried)
 	doubts := make([]Doubt, len(one.Members))
 	for i := range doubts {
 		d := &doubts[i]

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/protocol"
@@ -31,7 +31,7 @@ type ledger struct {
 
 	at store.Recovery // as it is stored
 	// unsettled has the numbers of the database's batches that may or may not have run.
-	unsettled map[client.LinkHash]int64
+	unsettled map[reading.LinkHash]int64
 	after     uint64 // a block up to which none of them had run
 	requeued  int
 }
@@ -102,7 +102,7 @@ func (l *ledger) moveCut(ctx context.Context, notes ...byte) (err error) {
 }
 
 func (l *ledger) listUnsettled(ctx context.Context) error {
-	l.unsettled, l.after = map[client.LinkHash]int64{}, l.at.Cut.Block
+	l.unsettled, l.after = map[reading.LinkHash]int64{}, l.at.Cut.Block
 	return l.eachLinked(ctx, func(batch store.Batch) {
 		if !batch.IsCarried {
 			l.unsettled[batch.Link.Hash()], l.after = batch.Number, min(l.after, batch.After)
@@ -118,7 +118,7 @@ func (l *ledger) eachLinked(ctx context.Context, visit func(store.Batch)) error 
 			return err
 		}
 		for _, batch := range page {
-			if number = batch.Number; batch.Queue.Source() == l.side && batch.Link != (client.Link{}) {
+			if number = batch.Number; batch.Queue.Source() == l.side && batch.Link != (reading.Link{}) {
 				visit(batch)
 			}
 		}
@@ -133,7 +133,7 @@ func (l *ledger) readBack(ctx context.Context) error {
 		if err == nil {
 			err = l.take(ctx, links)
 		}
-		if err != nil || l.at.Next == (client.ChainEnd{}) {
+		if err != nil || l.at.Next == (reading.ChainEnd{}) {
 			return err
 		}
 		oldest := links[len(links)-1]
@@ -146,9 +146,9 @@ func (l *ledger) readBack(ctx context.Context) error {
 }
 
 // take stores what the database lacks of some links, which are newest first.
-func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error) {
+func (l *ledger) take(ctx context.Context, links []reading.LoggedLink) (err error) {
 	var found []store.Found
-	var lost []client.LoggedLink
+	var lost []reading.LoggedLink
 	to, unpaid := l.at, map[int64][]int64{}
 	for _, link := range links {
 		if number, isUnsettled := l.unsettled[link.Hash]; isUnsettled {
@@ -170,7 +170,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 	}
 	// SECURITY: a batch that the chain names has run, even if a deep reorg has moved it to before the block at which it was planned.
 	if _, hasRun := l.unsettled[to.Next.Hash]; to.IsKnown && !hasRun && (len(l.unsettled) == 0 || to.Next.Block <= l.after) {
-		to.Next = client.ChainEnd{}
+		to.Next = reading.ChainEnd{}
 	}
 	if err := l.Store.SaveNotes(ctx, lost); err != nil {
 		return err
@@ -180,7 +180,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 
 // joins reports whether the database knows a link. Where the ledger's chain joins the database's, it takes all of the database's
 // later batches for unsettled, whatever the database says of them.
-func (l *ledger) joins(ctx context.Context, link client.ChainEnd) (bool, error) {
+func (l *ledger) joins(ctx context.Context, link reading.ChainEnd) (bool, error) {
 	if isKnown, err := l.Store.KnowsLink(ctx, l.side, link.Hash); err != nil || !isKnown {
 		return false, err
 	}
@@ -209,7 +209,7 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 
 // unpaid returns the members of a batch that are not among some payments, except those that are in doubt and have yet to end.
 // The store queues them again, or notes them as orphans if they have ended.
-func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
+func (l *ledger) unpaid(ctx context.Context, number int64, paid []reading.TaggedPayment) ([]int64, error) {
 	batch, err := l.Store.Batch(ctx, number)
 	if err == nil && batch.Queue != store.Instant && len(missingFrom(paid, batch)) > 0 {
 		if _, err = treasury.DoubtOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
@@ -219,14 +219,14 @@ func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedP
 	seqs := missingFrom(paid, batch)
 	l.requeued += len(seqs)
 	for i := range batch.Members {
-		if m := &batch.Members[i]; m.Progress.Status.Ended() && !slices.ContainsFunc(paid, func(p client.TaggedPayment) bool { return p.Ref == m.Ref }) {
+		if m := &batch.Members[i]; m.Progress.Status.Ended() && !slices.ContainsFunc(paid, func(p reading.TaggedPayment) bool { return p.Ref == m.Ref }) {
 			seqs = append(seqs, m.Seq)
 		}
 	}
 	return seqs, err
 }
 
-func missingFrom(paid []client.TaggedPayment, batch store.Batch) (seqs []int64) {
+func missingFrom(paid []reading.TaggedPayment, batch store.Batch) (seqs []int64) {
 	isPaid := make(map[common.Hash]bool, len(paid))
 	for _, payment := range paid {
 		isPaid[payment.Ref] = true

@@ -9,8 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -23,13 +24,13 @@ func (w world) prunedBySchema2() (folder string) {
 	c, _ := w.Connect()
 	defer c.Close()
 	for _, b := range must.Get(w.OpenStore(w.T, w.load("schema2.sql")).OpenBatches(w.Context(), 0, 10)) {
-		if b.Link == (client.Link{}) {
+		if b.Link == (reading.Link{}) {
 			continue
 		}
-		linked := client.LinkedBatch{Link: b.Link, Instant: b.Queue == store.Instant, After: b.After}
+		linked := sending.LinkedBatch{Link: b.Link, Instant: b.Queue == store.Instant, After: b.After}
 		for i := range b.Members {
 			m := &b.Members[i]
-			linked.Orders = append(linked.Orders, client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag})
+			linked.Orders = append(linked.Orders, sending.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag})
 		}
 		ctx, stop := context.WithTimeout(w.Context(), time.Minute)
 		chain := c.NewChain(gatewaytest.Treasury, b.Queue.Source(), b.Link.Previous)

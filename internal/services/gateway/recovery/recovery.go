@@ -14,13 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
 // Config is what a recovery works with.
 type Config struct {
-	Client *client.Client
+	Client *sending.Client
 	Key    client.Key
 	Store  *store.Store
 	// Cancel has the idempotency keys of payments that were cancelled, or failed, in the data that was lost.

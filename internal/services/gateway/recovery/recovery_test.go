@@ -15,9 +15,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -248,7 +248,7 @@ func TestAnEmptyDatabaseKnowsEveryKeyThatEverPaid(t *testing.T) {
 
 // The hashes of these two keys begin with the same four bytes.
 func TestANewPaymentIsNotTakenForALostOneWithItsTag(t *testing.T) {
-	lost, fresh, seen := alike("lost")[:1], alike("fresh")[:1], map[client.Tag]string{}
+	lost, fresh, seen := alike("lost")[:1], alike("fresh")[:1], map[reading.Tag]string{}
 	for i := 0; seen[store.IDOf(fresh[0].Key).Tag()] == ""; i++ {
 		seen[store.IDOf(fresh[0].Key).Tag()], fresh[0].Key = fresh[0].Key, strconv.Itoa(i)
 	}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -98,7 +98,7 @@ func TestACancellationShowsOnlyOnceItsLinkIsAsDeepAsItsAmountWaits(t *testing.T)
 		w.pause()
 		p := w.StartPayer(w.T, w.TempDir(), 0)
 		time.Sleep(5 * time.Second) // The replica's start asks for a link too, which must not be the last one below.
-		ends := func() client.ChainEnds {
+		ends := func() reading.ChainEnds {
 			return must.Get(p.Client.ChainEnds(w.Context(), store.Witness, gatewaytest.Treasury.Address()))
 		}
 		for lane, amount := range ends().Limits {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -18,7 +20,7 @@ const doubtFor = 5 * time.Second
 var errLikeAnOrphan = errors.New("a repair has let stand a transfer like this one, which may have been this order")
 
 // holdBackOrphans refuses the orders that may have been delivered before a repair, where the ledger would not, and returns the other ones.
-func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer, bySeq map[int64]*store.Payment) [][]*client.Offer {
+func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*sending.Offer, bySeq map[int64]*store.Payment) [][]*sending.Offer {
 	if len(batches) == 0 || !batches[0][0].MayBeStale {
 		return batches
 	}
@@ -32,7 +34,7 @@ func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer
 		lost, err = c.client.LostSince(ctx, c.queue.Source().Outbound(), since)
 	}
 	for i := range batches {
-		batches[i] = slices.DeleteFunc(batches[i], func(o *client.Offer) bool {
+		batches[i] = slices.DeleteFunc(batches[i], func(o *sending.Offer) bool {
 			if order := o.Order(); err != nil {
 				o.Err, o.Wait = fmt.Errorf("cannot tell whether it was delivered before a repair: %w", err), doubtFor
 			} else if lost.Check(order.From, order.To, order.Amount) != nil {
@@ -41,7 +43,7 @@ func (c *Carrier) holdBackOrphans(ctx context.Context, batches [][]*client.Offer
 			return o.Err != nil
 		})
 	}
-	return slices.DeleteFunc(batches, func(batch []*client.Offer) bool { return len(batch) == 0 })
+	return slices.DeleteFunc(batches, func(batch []*sending.Offer) bool { return len(batch) == 0 })
 }
 
 // endUnpaid adds the ends or the doubts of some orders that the ledger will never pay, whose verdicts are in the same order.
@@ -56,7 +58,7 @@ func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []s
 		return err
 	}
 	orphans, err := c.client.OrphansSince(ctx, c.queue.Source(), since)
-	if err != nil && !errors.Is(err, client.ErrUnrepaired) {
+	if err != nil && !errors.Is(err, following.ErrUnrepaired) {
 		c.warnings.Do(func() { c.log.Warn("cannot tell whether some orders were delivered; will retry", "error", err) })
 	}
 	var doubted []store.Member

@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -26,12 +27,12 @@ var forLostOrder = payments.Reason{
 
 // Plan implements dispatch.Carrier.
 func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Payment) (plan dispatch.Plan, _ error) {
-	offers, bySeq := make([]*client.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
+	offers, bySeq := make([]*sending.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
 	for i, p := range queued {
 		offers[i], bySeq[p.Seq] = c.offer(p), &queued[i]
 	}
 	batches, height, err := c.sponsor.Judge(ctx, offers, c.promised)
-	if errors.Is(err, client.ErrNotAccepted) {
+	if errors.Is(err, sending.ErrNotAccepted) {
 		plan.Waiting = payments.Reason{Code: "paused", Message: err.Error()}
 	} else if err != nil {
 		return plan, err
@@ -50,7 +51,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Paymen
 	}
 	var paid, unpaid []store.Payment
 	var ends []store.Verdict
-	var paidOffers []*client.Offer
+	var paidOffers []*sending.Offer
 	for i, o := range offers {
 		if o.Err != nil && o.Wait == 0 {
 			unpaid, ends = append(unpaid, queued[i]), append(ends, verdictOn(&queued[i], o))
@@ -64,8 +65,8 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Paymen
 	return plan, err
 }
 
-// promised is the client.Promised of the stored orders. Only one that the ledger has refused or passed over may give way.
-func (c *Carrier) promised(ctx context.Context, numbers []client.WindowNumber) (offers []*client.Offer, _ error) {
+// promised is the sending.Promised of the stored orders. Only one that the ledger has refused or passed over may give way.
+func (c *Carrier) promised(ctx context.Context, numbers []sending.WindowNumber) (offers []*sending.Offer, _ error) {
 	queued, batched, err := c.store.Holders(ctx, numbers)
 	for i, p := range slices.Concat(queued, batched) {
 		o := c.offer(p)
@@ -87,7 +88,7 @@ func memberOf(p *store.Payment) store.Member {
 
 // adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment
 // shows it as its own.
-func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment, offers []*client.Offer) error {
+func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment, offers []*sending.Offer) error {
 	if len(paid) == 0 {
 		return nil
 	}
@@ -99,7 +100,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	if err != nil {
 		return err
 	}
-	isOwn, err := c.sponsor.MadeBy(ctx, offers, func(o *client.Offer) []client.Authorization { return []client.Authorization{o.Order()} })
+	isOwn, err := c.sponsor.MadeBy(ctx, offers, func(o *sending.Offer) []client.Authorization { return []client.Authorization{o.Order()} })
 	if err != nil {
 		return err
 	}
@@ -141,12 +142,12 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 }
 
 // awaitingLost reports, by Seq, which of some paid orders must leave their transfers to lost payments, which may have been shown as succeeded.
-func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers []*client.Offer) (map[int64]bool, error) {
+func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers []*sending.Offer) (map[int64]bool, error) {
 	proofs, err := c.store.Proofs(ctx, paid)
 	if err != nil || proofs == nil {
 		return nil, err
 	}
-	isProved, err := c.sponsor.MadeBy(ctx, offers, func(o *client.Offer) []client.Authorization { return proofs[o.ID] })
+	isProved, err := c.sponsor.MadeBy(ctx, offers, func(o *sending.Offer) []client.Authorization { return proofs[o.ID] })
 	awaiting := map[int64]bool{}
 	for i, o := range offers {
 		awaiting[o.ID] = !isProved[i]
@@ -156,9 +157,9 @@ func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers
 
 // verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time, or that has given way to later numbers,
 // keeps the reason for which it was not sent.
-func verdictOn(p *store.Payment, o *client.Offer) store.Verdict {
+func verdictOn(p *store.Payment, o *sending.Offer) store.Verdict {
 	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o), AsOf: o.Final}, o.Wait
-	if o.IsWithheld || (errors.Is(o.Err, client.ErrTimeUp) || o.IsBehindWindow()) && store.IsRefused(p.Deferral) {
+	if o.IsWithheld || (errors.Is(o.Err, sending.ErrTimeUp) || o.IsBehindWindow()) && store.IsRefused(p.Deferral) {
 		v.Reason = p.Deferral
 	}
 	if wait == 0 {
@@ -171,12 +172,12 @@ func verdictOn(p *store.Payment, o *client.Offer) store.Verdict {
 	return v
 }
 
-func reasonOf(o *client.Offer) payments.Reason {
+func reasonOf(o *sending.Offer) payments.Reason {
 	reason := payments.Reason{Code: cmp.Or(string(o.Obstacle()), store.OrderRefused), Message: o.Err.Error()}
 	switch err := o.Err; {
-	case errors.Is(err, client.ErrOutOfTurn):
+	case errors.Is(err, sending.ErrOutOfTurn):
 		reason.Code = "earlier_orders"
-	case errors.Is(err, client.ErrTimeUp):
+	case errors.Is(err, sending.ErrTimeUp):
 		reason.Code = store.OrderExpired
 	case errors.Is(err, client.ErrExpired):
 		reason.Code = "number_expired"

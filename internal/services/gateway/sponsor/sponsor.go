@@ -14,6 +14,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -21,20 +22,20 @@ import (
 
 // Carrier is the dispatch.Carrier of one direction's orders.
 type Carrier struct {
-	client   *client.Client
-	sponsor  *client.Sponsor
+	client   *sending.Client
+	sponsor  *sending.Sponsor
 	store    *store.Store
 	queue    store.Queue
 	log      *slog.Logger
 	warnings *rate.Sometimes
 	release  func(batch int64, unpaid []int64)
 
-	planned    sync.Map // a *client.Offer by Seq, in the batches of the last plan
+	planned    sync.Map // a *sending.Offer by Seq, in the batches of the last plan
 	passedOver sync.Map // a payments.Reason, by Seq
 }
 
 // New returns a Carrier for one term of the lease. The key pays for gas and fees. Deposits share the room with the treasury's.
-func New(c *client.Client, db *store.Store, key client.Key, direction protocol.Direction, room *client.SharedRoom, log *slog.Logger) *Carrier {
+func New(c *sending.Client, db *store.Store, key client.Key, direction protocol.Direction, room *sending.SharedRoom, log *slog.Logger) *Carrier {
 	queue, sponsor := store.SponsoredBurns, c.NewSponsor(key, direction)
 	if direction == protocol.Deposits {
 		queue = store.SponsoredDeposits
@@ -49,7 +50,7 @@ func New(c *client.Client, db *store.Store, key client.Key, direction protocol.D
 // Queues implements dispatch.Carrier.
 func (c *Carrier) Queues() []store.Queue { return []store.Queue{c.queue} }
 
-func (c *Carrier) offer(p store.Payment) *client.Offer {
+func (c *Carrier) offer(p store.Payment) *sending.Offer {
 	o := c.sponsor.Offer(p.Seq, *p.Request.Order, !p.Request.ContractAccount) // Any other signature was checked when it was accepted.
 	o.IsWithheld = p.IsUnscreened || store.IsWithheld(p.Deferral)
 	return o
@@ -58,11 +59,11 @@ func (c *Carrier) offer(p store.Payment) *client.Offer {
 // Carry implements dispatch.Carrier. It first reads the orders of a batch that an earlier leader sealed, because the next Plan must
 // know their numbers.
 func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64)) {
-	var offers []*client.Offer
+	var offers []*sending.Offer
 	var inherited []int64
 	for _, m := range batch.Members {
 		if o, isPlanned := c.planned.LoadAndDelete(m.Seq); isPlanned {
-			offers = append(offers, o.(*client.Offer))
+			offers = append(offers, o.(*sending.Offer))
 		} else if status := m.Progress.Status; (status == payments.Sending || status == payments.Sent) && !m.IsDoubted() { // Only what is final is delivered.
 			inherited = append(inherited, m.Seq)
 		}
@@ -82,7 +83,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		}
 		inherited = nil
 	}
-	c.sponsor.Carry(ctx, offers, batch.After, client.Reports{
+	c.sponsor.Carry(ctx, offers, batch.After, sending.Reports{
 		PassedOver: c.notePassedOver,
 		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },

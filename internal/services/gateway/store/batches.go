@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -50,7 +50,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 
 func (t *session) seal(b *Batch) error {
 	var link int64
-	if b.Link != (client.Link{}) {
+	if b.Link != (reads.Link{}) {
 		if b.Link.Previous != t.state.chainEnd(b.Queue.Source()) {
 			return ErrChanged
 		}
@@ -204,7 +204,7 @@ func isSameProgress(a, b payments.Progress) bool {
 
 // endOf returns the present time if nothing is left to do for a batch, and otherwise 0.
 func (t *session) endOf(b *Batch) int64 {
-	hasLinkToSend := b.Link != client.Link{} && !b.IsCarried // All later batches need it, whatever has become of its members.
+	hasLinkToSend := b.Link != reads.Link{} && !b.IsCarried // All later batches need it, whatever has become of its members.
 	if hasLinkToSend || slices.ContainsFunc(b.Members, func(m Member) bool { return !m.hasLeft() && !m.Progress.Status.Ended() }) {
 		return 0
 	}
@@ -300,19 +300,19 @@ func (b Batch) checkFound() error {
 }
 
 // ChainEnd returns the hash of the last link that was sealed for a ledger.
-func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (client.LinkHash, error) {
-	return reading(ctx, s, func(t *session) (client.LinkHash, error) { return t.state.chainEnd(side), nil })
+func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (reads.LinkHash, error) {
+	return reading(ctx, s, func(t *session) (reads.LinkHash, error) { return t.state.chainEnd(side), nil })
 }
 
 // KnowsLink reports whether a ledger's chain has ended at a hash, as far as the database remembers. Every chain began at zero.
-func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.LinkHash) (bool, error) {
+func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash reads.LinkHash) (bool, error) {
 	next, err := s.BatchAfter(ctx, side, hash)
-	return next != 0 || hash == client.LinkHash{}, err
+	return next != 0 || hash == reads.LinkHash{}, err
 }
 
 // batchAfter returns the number of the batch that follows a link, or 0 if the link is unknown. For the end of the chain, it returns
 // the next number to be used.
-func (t *session) batchAfter(side protocol.Side, hash client.LinkHash) (next int64, err error) {
+func (t *session) batchAfter(side protocol.Side, hash reads.LinkHash) (next int64, err error) {
 	if hash == t.state.chainEnd(side) {
 		return t.state.LastBatch + 1, nil
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -60,7 +60,7 @@ func TestASealThatIsOutOfDateChangesNothing(t *testing.T) {
 		f.is(errOf(f.term.Seal(f.Context(), []Batch{f.plan(Deposits, 1)}, []Verdict{{Seq: 1}})), ErrChanged)
 
 		f.equal(f.queue(Deposits), []int64{1, 2})
-		f.equal(ok(f.ChainEnd(f.Context(), protocol.Ashgrove)), client.LinkHash{})
+		f.equal(ok(f.ChainEnd(f.Context(), protocol.Ashgrove)), reads.LinkHash{})
 		f.equal(f.story(), []string{"3 cancelled"})
 	})
 }
@@ -157,7 +157,7 @@ func TestAnInstantPaymentThatIsPrunedIsNotQueuedAgain(t *testing.T) {
 		pruned.Queue = Instant
 		f.accept(pruned)
 		b := f.plan(Instant, 1)
-		b.Link = client.NewLink(client.LinkHash{})
+		b.Link = reads.NewLink(reads.LinkHash{})
 		b = ok(f.term.Seal(f.Context(), []Batch{b}, nil))[0]
 		f.record(b, payments.Succeeded, b.Members)
 		f.is(f.Prune(f.Context(), -time.Hour), nil)

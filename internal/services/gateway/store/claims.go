@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	sends "trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 )
 
@@ -142,7 +143,7 @@ func (t *session) hastenRivals(queue Queue, delivered []claim) {
 
 // Holders returns the orders that have some numbers and may yet be sent: those that are queued and not withheld, each with its Deferral,
 // and those that are in a batch and in no block.
-func (s *Store) Holders(ctx context.Context, numbers []client.WindowNumber) (queued, batched []Payment, _ error) {
+func (s *Store) Holders(ctx context.Context, numbers []sends.WindowNumber) (queued, batched []Payment, _ error) {
 	claims, isWanted := make([]int64, len(numbers)), make(map[claim]bool, len(numbers))
 	for i, n := range numbers {
 		one := claim{protocol.Brindle, n.Owner, protocol.Window.Ref(n.Number)}

@@ -4,14 +4,14 @@ import (
 	"context"
 	"encoding/json"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/following"
 )
 
 // debtsMigration adds the Debts of each batch that has any, as JSON.
 var debtsMigration = migration{statements: "CREATE TABLE gateway_debts (number BIGINT PRIMARY KEY, body BYTEA NOT NULL)"}
 
 // Debts has what it takes to follow the members of a batch that have become debts, by Seq.
-type Debts map[int64]*client.Parked
+type Debts map[int64]*following.Parked
 
 // BatchWithDebts is Batch, with what SaveDebts stored.
 func (s *Store) BatchWithDebts(ctx context.Context, number int64) (Batch, Debts, error) {

@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -120,7 +121,7 @@ func (f *fixture) plan(queue Queue, limit int) Batch {
 		b.Members = append(b.Members, m)
 	}
 	if queue == Deposits && len(b.Members) > 0 {
-		b.Link = client.Link{Previous: ok(f.ChainEnd(f.Context(), queue.Source())), ID: common.Hash(random(32))}
+		b.Link = reads.Link{Previous: ok(f.ChainEnd(f.Context(), queue.Source())), ID: common.Hash(random(32))}
 	}
 	return b
 }

@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/transfer"
 )
 
@@ -77,7 +78,7 @@ func orderFormat(c *coder, a *client.Authorization) {
 
 // batchFormat is the part of a batch that never changes.
 func batchFormat(c *coder, b *Batch) {
-	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != client.Tag{} })
+	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != reads.Tag{} })
 	hasNotes := len(b.Notes) > 0
 	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes); hasNotes {
 		text(c, &b.Notes)

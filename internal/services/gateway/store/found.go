@@ -10,14 +10,15 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
 // Likeness is all that a ledger shows of which request a payment of the treasury was for.
 type Likeness struct {
 	Queue     Queue
-	Tag       client.Tag
-	Tail      client.Tag // or zero, if the payment was accepted under schema 1 or 2
+	Tag       reads.Tag
+	Tail      reads.Tag // or zero, if the payment was accepted under schema 1 or 2
 	Recipient common.Address
 	Amount    protocol.Amount
 	Text      common.Hash // the Ref of its ledger reference, if it has one
@@ -31,7 +32,7 @@ type Found struct {
 }
 
 // FoundOf returns a payment of the treasury's chain on a ledger as a Found.
-func FoundOf(side protocol.Side, p client.TaggedPayment) Found {
+func FoundOf(side protocol.Side, p reads.TaggedPayment) Found {
 	queue := Deposits
 	if p.Instant {
 		queue = Instant
@@ -46,7 +47,7 @@ func FoundOf(side protocol.Side, p client.TaggedPayment) Found {
 }
 
 func likenessFormat(c *coder, l *Likeness) {
-	hasTail := l.Tail != client.Tag{}
+	hasTail := l.Tail != reads.Tag{}
 	flaggedQueue(c, &l.Queue, &hasTail)
 	if c.array(l.Tag[:]); hasTail {
 		c.array(l.Tail[:])
@@ -72,7 +73,7 @@ func (p Payment) likeness() Likeness {
 
 // tagOnly is a likeness as a batch without tails shows it.
 func (l Likeness) tagOnly() Likeness {
-	l.Tail = client.Tag{}
+	l.Tail = reads.Tag{}
 	return l
 }
 
@@ -88,14 +89,14 @@ func (l Likeness) places() []int64 {
 func (f Found) isLike(l Likeness) bool { return f.Likeness == l || f.Likeness == l.tagOnly() }
 
 // foundByTag is some of the found payments.
-type foundByTag map[client.Tag][]Found
+type foundByTag map[reads.Tag][]Found
 
 // find returns the found payment that has a request's key, as far as the ledger shows it. It prefers one that is like the request.
 func (found foundByTag) find(l Likeness) (best Found, isFound bool) {
 	for _, f := range found[l.Tag] {
 		if f.isLike(l) {
 			return f, true
-		} else if f.Tail == l.Tail || f.Tail == (client.Tag{}) {
+		} else if f.Tail == l.Tail || f.Tail == (reads.Tag{}) {
 			best, isFound = f, true
 		}
 	}
@@ -116,7 +117,7 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 		return false
 	}
 	f, isFound := found.find(c.likeness())
-	switch isCertain := f.Tail != (client.Tag{}); {
+	switch isCertain := f.Tail != (reads.Tag{}); {
 	case !isFound:
 		if _, isFound = found.find(c.respelled().likeness()); isFound {
 			c.Refusal = c.errRespelled()

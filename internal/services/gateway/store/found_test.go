@@ -6,8 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -20,7 +20,7 @@ func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
 			return ok(f.Findings(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))["1"] == Made
 		}
 
-		read := Recovery{Cut: client.ChainEnd{Hash: client.LinkHash{1}, Block: 9}}
+		read := Recovery{Cut: reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 9}}
 		f.is(f.MarkStale(f.Context(), "it was restored"), nil)
 		f.is(f.SaveRecovery(f.Context(), protocol.Ashgrove, Recovery{}, read, []Found{{made.likeness(), common.Hash{1}, 5}}, nil), nil)
 		f.is(f.CancelRecovered(f.Context(), made.ID), ErrChanged)
@@ -44,7 +44,7 @@ func TestATagWithoutATailPaysForNothingAfterTheRetention(t *testing.T) {
 			p.ID = IDOf(key)
 			return Found{p.likeness().tagOnly(), common.Hash{key[0]}, 5}
 		})
-		read := Recovery{Cut: client.ChainEnd{Hash: client.LinkHash{1}, Block: 9}}
+		read := Recovery{Cut: reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 9}}
 		f.is(f.MarkStale(f.Context(), "it was restored"), nil)
 		f.is(f.SaveRecovery(f.Context(), protocol.Ashgrove, Recovery{}, read, found, nil), nil)
 		f.is(f.EndRecovery(f.Context(), [...]Recovery{read, {}}), nil)

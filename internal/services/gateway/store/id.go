@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"trestle.example/trestle/client"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 // ID names an idempotency key, or the payment that has one. A key's ID and its payment's ShownID share their first half.
@@ -57,15 +57,15 @@ func OfIssued(err error) error {
 }
 
 // Tag is the first part of the ID that goes on the ledger.
-func (id ID) Tag() client.Tag { return client.Tag(id[:]) }
+func (id ID) Tag() reads.Tag { return reads.Tag(id[:]) }
 
 // Tail is the second part. It is never zero.
-func (id ID) Tail() client.Tag { return client.Tag{id[4], id[5], id[6], id[7] | 1} }
+func (id ID) Tail() reads.Tag { return reads.Tag{id[4], id[5], id[6], id[7] | 1} }
 
 // LoggedTail is zero for a payment that has its key's ID. That is how a recovery knows to give it the same one again.
-func (p Payment) LoggedTail() client.Tag {
+func (p Payment) LoggedTail() reads.Tag {
 	if !p.HasOwnID {
-		return client.Tag{}
+		return reads.Tag{}
 	}
 	return p.ID.Tail()
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/following"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -45,8 +46,8 @@ func (s *Store) KnownSince(ctx context.Context) (time.Time, error) {
 }
 
 // LostOrphans returns those of a ledger's orphans that may be the treasury's, and with which no stored payment has ended.
-func (s *Store) LostOrphans(ctx context.Context, side protocol.Side, orphans []client.Orphan) (lost []Found, _ error) {
-	left := PaidAmong(slices.DeleteFunc(slices.Clone(orphans), func(o client.Orphan) bool { return side == protocol.Ashgrove && o.From != s.treasury }))
+func (s *Store) LostOrphans(ctx context.Context, side protocol.Side, orphans []following.Orphan) (lost []Found, _ error) {
+	left := PaidAmong(slices.DeleteFunc(slices.Clone(orphans), func(o following.Orphan) bool { return side == protocol.Ashgrove && o.From != s.treasury }))
 	if len(left) == 0 {
 		return nil, nil
 	}
@@ -102,7 +103,7 @@ func lostOrphansLike[P interface{ likeness() Likeness }](t *session, of ...P) (l
 	}
 	found, err := t.selectFound("gateway_lost_orphans", "likeness", mapped(of, func(p P) int64 { return p.likeness().keylessPlace() }))
 	lost := lostOrphans{}
-	for _, f := range found[client.Tag{}] {
+	for _, f := range found[reads.Tag{}] {
 		lost[f.Likeness] = f.Ref
 	}
 	return lost, err

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -60,7 +60,7 @@ type Payment struct {
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.
 type Member struct {
 	Seq       int64
-	Tag, Tail client.Tag
+	Tag, Tail reads.Tag
 	Sender    common.Address
 	Recipient common.Address
 	Amount    protocol.Amount
@@ -73,7 +73,7 @@ type Batch struct {
 	Number int64 // its place in the order of sealing
 	Queue  Queue
 	// Link is its place in the treasury's chain. It is zero for customers' orders, and for payments that were found already made.
-	Link client.Link
+	Link reads.Link
 	// After is a block of the source, up to which none of the members was paid. In a linked batch it is a final one.
 	After   uint64
 	Members []Member

@@ -8,12 +8,13 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 func noteFormat(c *coder, n *note) { c.array(n[:]) }
 
 // SaveNotes stores what some lost links have noted, which are newest first. It may be repeated.
-func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error {
+func (s *Store) SaveNotes(ctx context.Context, links []reads.LoggedLink) error {
 	var rows []row
 	var refused []note
 	isTaken := map[int64]bool{}

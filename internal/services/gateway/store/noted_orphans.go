@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 // An orphan ended on its destination, and a reorg then dropped it from its source. No ledger has its tag or its reference, so only a note keeps its key.
@@ -79,7 +79,7 @@ func (t *session) orphanFates(stored []Payment) (map[int64]fate, error) {
 			if err != nil {
 				return nil, err
 			}
-			isLinked[at.batch] = b.Link != client.Link{}
+			isLinked[at.batch] = b.Link != reads.Link{}
 		}
 	}
 	return fates, t.eachMember(places, func(at place, m *Member) {

@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 // afterLoss returns an empty database that has read some notes, and then all that are still to be logged.
 func (f *fixture) afterLoss(logged []byte) *fixture {
 	empty := replicaOf(f.TB, f.TempDir()+"/empty.db")
 	for block, notes := range [][]byte{logged, f.sealEmpty().Notes, f.sealEmpty().Notes} {
-		link := client.LoggedLink{Notes: notes}
+		link := reads.LoggedLink{Notes: notes}
 		link.Block = uint64(block)
-		f.is(empty.SaveNotes(f.Context(), []client.LoggedLink{link}), nil)
+		f.is(empty.SaveNotes(f.Context(), []reads.LoggedLink{link}), nil)
 	}
 	return empty
 }
@@ -88,7 +88,7 @@ func TestAnOrderThatIsJudgedAgainAfterALossEndsAsItDid(t *testing.T) {
 			ok(one.Cancel(f.Context(), IDOf(cancelled)))
 		}
 		f.judge(Verdict{Seq: 1, Reason: expired}, Verdict{Seq: 2, Reason: expired})
-		f.is(backup.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
+		f.is(backup.SaveNotes(f.Context(), []reads.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
 
 		backup.judge(Verdict{Seq: 1, Reason: expired}, Verdict{Seq: 2, Reason: expired})
 		f.equal(backup.get("failed").Status, payments.Failed)
@@ -107,7 +107,7 @@ func TestARecoveredEndHasNoEventWhileItIsShownAsQueued(t *testing.T) {
 		}
 		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: Cancelling}})
 		recovering := replicaOf(f.TB, path)
-		f.is(recovering.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
+		f.is(recovering.SaveNotes(f.Context(), []reads.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
 		f.is(recovering.EndRecovered(f.Context(), IDOf("withheld")), nil)
 
 		f.equal(len(ok(backup.Events(f.Context(), 0, 10))) > 0, backup.get("withheld").Status == payments.Cancelled)

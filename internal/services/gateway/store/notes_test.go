@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"testing"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 func (f *fixture) sealEmpty() Batch {
-	empty := Batch{Queue: Instant, Link: client.NewLink(ok(f.ChainEnd(f.Context(), Witness)))}
+	empty := Batch{Queue: Instant, Link: reads.NewLink(ok(f.ChainEnd(f.Context(), Witness)))}
 	return ok(f.term.Seal(f.Context(), []Batch{empty}, nil))[0]
 }
 
@@ -36,7 +36,7 @@ func TestAnOrderOfAnEarlierReleaseKeepsItsIDThroughALoss(t *testing.T) {
 			return notesMigration.fill(t)
 		}), nil)
 		empty := replicaOf(f.TB, f.TempDir()+"/empty.db")
-		f.is(empty.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
+		f.is(empty.SaveNotes(f.Context(), []reads.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
 		f.equal(empty.accept(old)[0].Payment.ID, IDOf("old").String())
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -30,7 +30,7 @@ var oldKeysMigration = migration{
 type OldKeys struct {
 	IsUnread bool
 	// Next is the newest link that has yet to be read, and is final. It is zero at first.
-	Next client.ChainEnd `json:",omitzero"`
+	Next reads.ChainEnd `json:",omitzero"`
 }
 
 func (s *state) lacksOldKeys() bool { return s.OldKeys != [len(protocol.Sides)]OldKeys{} }

@@ -9,8 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,15 +29,15 @@ func likeOf(side protocol.Side, m *Member) likePayments {
 }
 
 // BatchAfter returns the number of the batch that follows a link or will, or 0 if the link is unknown.
-func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link client.LinkHash) (int64, error) {
+func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link reads.LinkHash) (int64, error) {
 	return reading(ctx, s, func(t *session) (int64, error) { return t.batchAfter(side, link) })
 }
 
 // PaidOrphans are orphans that reached their recipients, or are owed to them.
-type PaidOrphans map[likePayments][]client.Orphan
+type PaidOrphans map[likePayments][]following.Orphan
 
 // PaidAmong leaves out those that were refunded.
-func PaidAmong(orphans []client.Orphan) PaidOrphans {
+func PaidAmong(orphans []following.Orphan) PaidOrphans {
 	paid := PaidOrphans{}
 	for _, o := range orphans {
 		if like := (likePayments{o.From, o.To, o.Amount}); o.Outcome == protocol.Credited || o.Outcome == protocol.Parked {
@@ -47,7 +48,7 @@ func PaidAmong(orphans []client.Orphan) PaidOrphans {
 }
 
 // FirstUnsettled returns the first of a ledger's linked batches that has yet to be carried, or that follows a link. Its Number is 0 if there is none.
-func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link client.LinkHash) (first Batch, _ error) {
+func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link reads.LinkHash) (first Batch, _ error) {
 	from, err := s.BatchAfter(ctx, side, link)
 	if err != nil {
 		return first, err
@@ -57,7 +58,7 @@ func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link cli
 		return first, err
 	}
 	err = s.walkCrossing(ctx, side, min(cmp.Or(from, uncarried), uncarried), func(b Batch) bool {
-		if b.Link != (client.Link{}) {
+		if b.Link != (reads.Link{}) {
 			first = b
 		}
 		return first.Number == 0
@@ -85,11 +86,11 @@ func (s *Store) firstUncarried(ctx context.Context, side protocol.Side) (int64, 
 // number on, and are not among the references that the chain had paid by the repair. It may be repeated.
 //
 // SECURITY: the gateway need not have seen a delivery, and takes back any status but an end once the source lacks the payment.
-func (s *Store) DoubtOrphans(ctx context.Context, side protocol.Side, first int64, isPaid map[common.Hash]bool, orphans client.Orphans) error {
+func (s *Store) DoubtOrphans(ctx context.Context, side protocol.Side, first int64, isPaid map[common.Hash]bool, orphans following.Orphans) error {
 	paid := PaidAmong(orphans.List)
 	var failure error
 	err := s.walkCrossing(ctx, side, first, func(b Batch) bool {
-		if b.Link == (client.Link{}) {
+		if b.Link == (reads.Link{}) {
 			return true
 		} else if b.After >= orphans.RepairedAt {
 			return false
@@ -101,7 +102,7 @@ func (s *Store) DoubtOrphans(ctx context.Context, side protocol.Side, first int6
 }
 
 // DoubtOrphanedOrders is DoubtOrphans for those of a batch's orders that are in no block.
-func (s *Store) DoubtOrphanedOrders(ctx context.Context, number int64, seqs []int64, orphans []client.Orphan) error {
+func (s *Store) DoubtOrphanedOrders(ctx context.Context, number int64, seqs []int64, orphans []following.Orphan) error {
 	b, err := s.Batch(ctx, number)
 	if err != nil {
 		return err
@@ -130,14 +131,14 @@ func (paid PaidOrphans) Doubt(queue Queue, m *Member) (doubt payments.Progress, 
 		return doubt, false
 	}
 	doubt.Status = payments.Sending
-	if !slices.ContainsFunc(alike, func(o client.Orphan) bool { return o.Tx != alike[0].Tx }) {
+	if !slices.ContainsFunc(alike, func(o following.Orphan) bool { return o.Tx != alike[0].Tx }) {
 		doubt.Destination.Hash = alike[0].Tx
 	}
 	return Doubt(fmt.Sprintf("Its source does not have it, and a repair has let stand %d like transfers that the source does not have either.", len(alike))).On(doubt), true
 }
 
 // Like returns the orphans that have a member's sender, recipient and amount.
-func (paid PaidOrphans) Like(queue Queue, m *Member) []client.Orphan {
+func (paid PaidOrphans) Like(queue Queue, m *Member) []following.Orphan {
 	return paid[likeOf(queue.Source(), m)]
 }
 
@@ -165,7 +166,7 @@ func (paid PaidOrphans) passOverEnded(side protocol.Side, members []Member) {
 	for i := range members {
 		m := &members[i]
 		like := likeOf(side, m)
-		mayBe := func(o client.Orphan) bool {
+		mayBe := func(o following.Orphan) bool {
 			number := m.Progress.Transfer.Number // One that was settled has none.
 			return m.Progress.Status.Ended() && o.Tx == m.Progress.Destination.Hash && (number == 0 || number > o.Kept)
 		}

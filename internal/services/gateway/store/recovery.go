@@ -7,15 +7,16 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
 // Recovery is how far a recovery has come on one ledger.
 type Recovery struct {
 	// Cut is the final link that shut out all older batches.
-	Cut client.ChainEnd
+	Cut reads.ChainEnd
 	// Next is the newest link that has yet to be read, or zero once enough have been.
-	Next client.ChainEnd
+	Next reads.ChainEnd
 	// IsKnown means that the database has the payments of Next and of all links before it.
 	IsKnown bool
 	// Found and Amount sum up the payments that the database lacked.
@@ -25,7 +26,7 @@ type Recovery struct {
 
 // ExpectLink takes in the last link that a ledger has run. It marks the database as stale, for some reason, unless it knows the link.
 // It returns ErrStale if the database is stale.
-func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.ChainEnd, why string) error {
+func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.ChainEnd, why string) error {
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
@@ -86,7 +87,7 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
 	_, err := s.cancel(ctx, id, func(t *session) error {
 		for _, r := range t.state.Recoveries {
-			if r == (Recovery{}) || r.Next != (client.ChainEnd{}) {
+			if r == (Recovery{}) || r.Next != (reads.ChainEnd{}) {
 				return ErrChanged
 			}
 		}

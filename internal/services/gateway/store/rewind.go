@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 
-	"trestle.example/trestle/client"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -12,7 +12,7 @@ func (m Member) WasDelivered() bool { return stageOf(m.Progress.Status) > sent }
 
 // Rewind takes in that a ledger's chain of the database's batches stops at a link. It opens again the later batches that count as
 // done, which a reorg has dropped. If there were any it ends the leader's term, so that the next one sends them.
-func (s *Store) Rewind(ctx context.Context, side protocol.Side, last client.LinkHash) error {
+func (s *Store) Rewind(ctx context.Context, side protocol.Side, last reads.LinkHash) error {
 	const batchesAtOnce = 16
 	var number int64 // It goes newest first, so a call that is interrupted leaves the next one its sign.
 	return s.writeWhile(ctx, func(t *session) (hasMore bool, _ error) {
@@ -61,7 +61,7 @@ func (term *Term) Reopen(ctx context.Context, number int64) (b Batch, _ error) {
 
 func (t *session) reopen(side protocol.Side, number int64) error {
 	b, err := t.batch(number)
-	if err != nil || b.Link == (client.Link{}) || b.Queue.Source() != side {
+	if err != nil || b.Link == (reads.Link{}) || b.Queue.Source() != side {
 		return err
 	}
 	b.IsCarried = false

@@ -8,8 +8,8 @@ import (
 	"math/big"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -120,7 +120,7 @@ func (s *state) checkFresh() error {
 	return nil
 }
 
-func (s *state) chainEnd(side protocol.Side) (end client.LinkHash) {
+func (s *state) chainEnd(side protocol.Side) (end reads.LinkHash) {
 	copy(end[:], s.ChainEnds[side])
 	return end
 }

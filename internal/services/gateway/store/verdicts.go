@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	sends "trestle.example/trestle/internal/engine/sending"
 )
 
 // The reasons that withhold an order. The gateway never sends it, but anyone else still can, so it stays deferred until
@@ -34,7 +35,7 @@ func IsWithheld(why payments.Reason) bool { return why.Code == Cancelling || why
 // IsRefused reports whether a deferred order has a fault of its own, which may or may not pass.
 func IsRefused(why payments.Reason) bool {
 	return slices.Contains([]client.Obstacle{
-		client.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown, OrderRefused, OrderExpired,
+		sends.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown, OrderRefused, OrderExpired,
 	}, client.Obstacle(why.Code))
 }
 

@@ -6,7 +6,7 @@ import (
 	"context"
 	"fmt"
 
-	"trestle.example/trestle/client"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/protocol"
 )
@@ -31,7 +31,7 @@ var wholeMigration = migration{
 
 const setOrigin = "INSERT INTO gateway_origin VALUES (txid_current() % 4294967296)"
 
-func (t *session) setChainEnd(side protocol.Side, end client.LinkHash) {
+func (t *session) setChainEnd(side protocol.Side, end reads.LinkHash) {
 	t.state.ChainEnds[side] = end[:]
 	t.insert("gateway_chains", []row{{[]int64{int64(side)}, end[:]}}, "ON CONFLICT (side) DO UPDATE SET body = excluded.body")
 }

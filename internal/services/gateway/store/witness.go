@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
@@ -95,7 +95,7 @@ func (t *session) noteLink(number int64, b *Batch) (err error) {
 // ReleaseEnds announces some of the ends that a link of the Witness follows.
 //
 // SECURITY: the link must be as deep as a transfer of the payment's amount waits. If a reorg dropped it, nothing would give an old database away.
-func (s *Store) ReleaseEnds(ctx context.Context, ends client.ChainEnds) error {
+func (s *Store) ReleaseEnds(ctx context.Context, ends reads.ChainEnds) error {
 	seqs, err := reading(ctx, s, func(t *session) ([]int64, error) { return t.witnessed(ends, 1) })
 	if err != nil || len(seqs) == 0 {
 		return err
@@ -103,7 +103,7 @@ func (s *Store) ReleaseEnds(ctx context.Context, ends client.ChainEnds) error {
 	return s.write(ctx, func(t *session) error { return t.releaseEnds(ends) })
 }
 
-func (t *session) witnessed(ends client.ChainEnds, limit int) (_ []int64, err error) {
+func (t *session) witnessed(ends reads.ChainEnds, limit int) (_ []int64, err error) {
 	if err := t.state.checkFresh(); err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (t *session) witnessed(ends client.ChainEnds, limit int) (_ []int64, err er
 		next[0], int64(ends.Limits[0]), next[1], int64(ends.Limits[1]), next[2], limit)
 }
 
-func (t *session) releaseEnds(chain client.ChainEnds) error {
+func (t *session) releaseEnds(chain reads.ChainEnds) error {
 	const atOnce = 8_000
 	seqs, err := t.witnessed(chain, atOnce)
 	if err != nil {

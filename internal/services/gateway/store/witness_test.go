@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
@@ -17,10 +17,10 @@ func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
 		f.pruneAll()
 		f.equal(f.story(), []string{"2 succeeded"})
 
-		link := client.NewLink(client.LinkHash{})
+		link := reads.NewLink(reads.LinkHash{})
 		f.is(f.trySeal(Batch{Queue: Instant, Link: link}), nil)
 		linkedAt := ok(reading(f.Context(), f.Store, func(t *session) (int64, error) { return t.now, nil }))
-		f.is(f.ReleaseEnds(f.Context(), client.ChainEnds{Final: [...]client.ChainEnd{2: {Hash: link.Hash(), Block: 1}}}), nil)
+		f.is(f.ReleaseEnds(f.Context(), reads.ChainEnds{Final: [...]reads.ChainEnd{2: {Hash: link.Hash(), Block: 1}}}), nil)
 		f.equal(f.story(), []string{"2 succeeded", "1 cancelled"})
 		f.is(f.writeWhile(f.Context(), func(t *session) (bool, error) { return t.prune(linkedAt) }), nil)
 		f.equal(f.story(), []string{"1 cancelled"})

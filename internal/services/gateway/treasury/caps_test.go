@@ -7,6 +7,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -87,16 +88,16 @@ func TestAPlanHoldsItsRoomUntilItIsDropped(t *testing.T) {
 		p := nearTheCap(t, l)
 		signed := *ownAndSigned(t, p, 240_000*dollar)[1].Request.Order
 		chain := p.Client.NewChain(gatewaytest.Treasury, protocol.Ashgrove, must.Get(p.Store.ChainEnd(t.Context(), protocol.Ashgrove)))
-		sponsor, room := p.Client.NewSponsor(gatewaytest.Treasury, protocol.Deposits), new(client.SharedRoom)
+		sponsor, room := p.Client.NewSponsor(gatewaytest.Treasury, protocol.Deposits), new(sending.SharedRoom)
 		chain.Share(room)
 		sponsor.Share(room)
 		ownFits := func() bool {
-			checked := must.Get(chain.Check(t.Context(), []client.Order{client.Deposit(shop, 240_000*dollar, "")}, client.CheckOptions{IsPlan: true}))
-			must.Get(chain.Check(t.Context(), nil, client.CheckOptions{})) // as a refill of the float does at any time
+			checked := must.Get(chain.Check(t.Context(), []client.Order{client.Deposit(shop, 240_000*dollar, "")}, sending.CheckOptions{IsPlan: true}))
+			must.Get(chain.Check(t.Context(), nil, sending.CheckOptions{})) // as a refill of the float does at any time
 			return checked.Verdicts[0].Err == nil
 		}
 		signedFits := func() bool {
-			batches, _, err := sponsor.Judge(t.Context(), []*client.Offer{sponsor.Offer(1, signed, true)}, nil)
+			batches, _, err := sponsor.Judge(t.Context(), []*sending.Offer{sponsor.Offer(1, signed, true)}, nil)
 			must.NoError(t, err)
 			return len(batches) == 1
 		}

@@ -13,6 +13,8 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -42,7 +44,7 @@ var (
 type carrier struct {
 	*Treasury
 	side      protocol.Side
-	chain     *client.Chain
+	chain     *sending.Chain
 	isStalled atomic.Bool
 	// repairedAt is the block of the last repair whose orphans have been ended.
 	repairedAt atomic.Uint64
@@ -67,14 +69,14 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	for i, p := range queued {
 		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
 	}
-	options := client.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
+	options := sending.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
 	if queue == store.Burns {
 		options.Reserve = c.config.Float
 	}
 	checked, err := c.chain.Check(ctx, orders, options)
 	if errors.Is(err, client.ErrRefused) {
 		return dispatch.Plan{Waiting: payments.Reason{Code: "paused", Message: err.Error()}}, nil
-	} else if errors.Is(err, client.ErrOtherChain) {
+	} else if errors.Is(err, sending.ErrOtherChain) {
 		return dispatch.Plan{Waiting: forChain}, nil
 	} else if err != nil {
 		return plan, err
@@ -82,7 +84,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	if c.isStalled.Load() {
 		return dispatch.Plan{Waiting: forSending}, nil
 	}
-	var payable []client.LinkedOrder
+	var payable []sending.LinkedOrder
 	var members []store.Member
 	for i, verdict := range checked.Verdicts {
 		if verdict.Err != nil {
@@ -96,7 +98,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		payable, members = append(payable, orderOf(&member)), append(members, member)
 	}
 	for previous := c.chain.End(); len(members) > 0; {
-		size, link := checked.Fit(payable, options.Instant), client.NewLink(previous)
+		size, link := checked.Fit(payable, options.Instant), reading.NewLink(previous)
 		plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Link: link, After: checked.Final, Members: members[:size:size]})
 		previous, payable, members = link.Hash(), payable[size:], members[size:]
 	}
@@ -110,12 +112,12 @@ func (c *carrier) EndPlan() { c.chain.EndPlan() }
 func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {
 	var until time.Time
 	switch use := verdict.Use; {
-	case verdict.Obstacle == client.FundsShort && p.Queue == store.Instant && p.Request.Amount > c.config.Float:
+	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant && p.Request.Amount > c.config.Float:
 		verdict = client.Verdict{Obstacle: client.AmountOutOfRange, Err: fmt.Errorf("%s is more than the whole float, %s", p.Request.Amount, c.config.Float)}
-	case verdict.Obstacle == client.FundsShort && p.Queue == store.Instant:
+	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant:
 		plan.Waiting = forFloat
 		return
-	case verdict.Obstacle == client.FundsShort, verdict.Obstacle == client.CapsFull, use != nil && !use.Final:
+	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, use != nil && !use.Final:
 		until = deferral(p)
 	case use != nil && isSame(use.Payment, p):
 		made := store.Batch{Queue: p.Queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
@@ -155,8 +157,8 @@ func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.M
 	}
 }
 
-func orderOf(m *store.Member) client.LinkedOrder {
-	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag, Tail: m.Tail}
+func orderOf(m *store.Member) sending.LinkedOrder {
+	return sending.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag, Tail: m.Tail}
 }
 
 // Obstacle implements dispatch.Explainer.
@@ -186,11 +188,11 @@ func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
 
 // Carry implements dispatch.Carrier.
 func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpaid []int64)) {
-	orders, seqs := make([]client.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
+	orders, seqs := make([]sending.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
 	for i := range batch.Members {
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
-	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Queue == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
+	linked := sending.LinkedBatch{Link: batch.Link, Instant: batch.Queue == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
 	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
 		return c.delivered(ctx, number, after, repairedAt)
@@ -218,7 +220,7 @@ func (c *carrier) reportTrouble(ctx context.Context) {
 	workedAt := time.Now()
 	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.side.Title()), nil, time.Second, func(context.Context) error {
 		err := c.chain.Trouble()
-		if errors.Is(err, client.ErrOtherChain) { // That is normal while a new leader reads its batches. If it lasts, Plan and Watch report it.
+		if errors.Is(err, sending.ErrOtherChain) { // That is normal while a new leader reads its batches. If it lasts, Plan and Watch report it.
 			err = nil
 		}
 		if err == nil {

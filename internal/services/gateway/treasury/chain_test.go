@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -43,7 +44,7 @@ func TestABatchWhoseMemberWasPaidByHandStillRunsItsLink(t *testing.T) {
 		must.Get(db.Accept(t.Context(), urgent))
 		term := must.Get(db.Lease(t.Context(), "cut off", time.Second))
 		member := store.Member{Seq: 1, Sender: own, Recipient: shop, Amount: dollar, Ref: client.Text("urgent").Ref()}
-		must.Get(term.Seal(t.Context(), []store.Batch{{Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}}}, nil))
+		must.Get(term.Seal(t.Context(), []store.Batch{{Link: reading.NewLink(reading.LinkHash{}), Members: []store.Member{member}}}, nil))
 		byHand, _ := l.Connect()
 		must.Get(byHand.Send(t.Context(), gatewaytest.Treasury, client.Deposit(shop, dollar, "urgent")))
 		byHand.Close()

@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -16,7 +17,7 @@ import (
 )
 
 // dropForeign has an order that no gateway has sent delivered, dropped by a reorg and let stand by a repair.
-func dropForeign(t *testing.T, l *gatewaytest.Ledgers, nodes *client.Client, order client.Authorization) {
+func dropForeign(t *testing.T, l *gatewaytest.Ledgers, nodes *sending.Client, order client.Authorization) {
 	var block uint64
 	l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
 	must.Get(nodes.Submit(t.Context(), gatewaytest.Treasury, order))

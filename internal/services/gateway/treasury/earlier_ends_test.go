@@ -6,6 +6,8 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -39,11 +41,11 @@ func TestAPaymentWhoseCopyARepairVoidedSucceedsAgainAfterALoss(t *testing.T) {
 }
 
 // strand leaves a batch as the recovery of commit 530cbd75 did: it counts as carried, no block has it, and a cut has shut it out.
-func strand(t *testing.T, nodes *client.Client, db *store.Store, stuck []store.Submission) {
+func strand(t *testing.T, nodes *sending.Client, db *store.Store, stuck []store.Submission) {
 	ctx := t.Context()
 	must.Get(db.Accept(ctx, stuck))
 	member := store.Member{Seq: 1, Sender: own, Recipient: shop, Amount: dollar, Ref: client.Text("stuck").Ref()}
-	dropped := store.Batch{Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}, IsCarried: true}
+	dropped := store.Batch{Link: reading.NewLink(reading.LinkHash{}), Members: []store.Member{member}, IsCarried: true}
 	must.Get(must.Get(db.Lease(ctx, "old", time.Second)).Seal(ctx, []store.Batch{dropped}, nil))
 	must.NoError(t, db.MarkStale(ctx, "a recovery has begun"))
 	var cuts [len(protocol.Sides)]store.Recovery

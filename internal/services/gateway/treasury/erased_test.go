@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -243,7 +244,7 @@ func TestTheFloatDoesNotWaitForARefillThatIsInDoubt(t *testing.T) {
 }
 
 // queueOrder stores a burn of a dollar, which is signed for an hour.
-func queueOrder(t *testing.T, l *gatewaytest.Ledgers, nodes *client.Client, folder string) store.Submission {
+func queueOrder(t *testing.T, l *gatewaytest.Ledgers, nodes *sending.Client, folder string) store.Submission {
 	signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), time.Hour))
 	order := store.Submission{Payment: store.Payment{Key: "rent", Queue: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
 	db := l.OpenStore(t, folder)

@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -26,7 +27,7 @@ const (
 // float keeps the treasury's backed tokens at their level. It remembers nothing: what is on its way is in the database.
 type float struct {
 	*Treasury
-	ashgrove, brindle *client.Chain
+	ashgrove, brindle *sending.Chain
 }
 
 func (f float) keep(ctx context.Context) {
@@ -43,7 +44,7 @@ func (f float) refill(ctx context.Context) error {
 	if err != nil || unspent+backlog.Refills >= f.config.Float {
 		return err
 	}
-	terms, err := f.ashgrove.Check(ctx, nil, client.CheckOptions{})
+	terms, err := f.ashgrove.Check(ctx, nil, sending.CheckOptions{})
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func (f float) refill(ctx context.Context) error {
 
 	// A refill that could only fail or wait is not made, since the next round would make another.
 	orders := slices.Repeat([]client.Order{client.Deposit(f.config.Key.Address(), size, "")}, int(count))
-	checked, err := f.ashgrove.Check(ctx, orders, client.CheckOptions{})
+	checked, err := f.ashgrove.Check(ctx, orders, sending.CheckOptions{})
 	if err != nil {
 		return err
 	}

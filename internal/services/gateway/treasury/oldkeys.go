@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -37,7 +37,7 @@ func (t *Treasury) readOldKeysOn(ctx context.Context, side protocol.Side) error 
 		return err
 	}
 	from, reporting := reached.Next, rate.Sometimes{Interval: 10 * time.Second}
-	if from == (client.ChainEnd{}) {
+	if from == (reading.ChainEnd{}) {
 		from = ends.Last
 	}
 	for links, err := range t.config.Client.LinksBack(ctx, side, t.config.Key.Address(), from) {
@@ -48,7 +48,7 @@ func (t *Treasury) readOldKeysOn(ctx context.Context, side protocol.Side) error 
 		if oldest.Previous.Block <= ends.Final[protocol.Lanes-1].Block {
 			reached.Next = oldest.Previous
 		}
-		if reached.IsUnread = oldest.Previous != (client.ChainEnd{}); reached.IsUnread {
+		if reached.IsUnread = oldest.Previous != (reading.ChainEnd{}); reached.IsUnread {
 			reporting.Do(func() {
 				t.config.Log.Info("reading old idempotency keys", "ledger", side.Title(), "back_to", oldest.Since.UTC())
 			})
@@ -60,10 +60,10 @@ func (t *Treasury) readOldKeysOn(ctx context.Context, side protocol.Side) error 
 	return t.config.Store.SaveOldKeys(ctx, side, store.OldKeys{}, nil)
 }
 
-func withoutTails(side protocol.Side, links []client.LoggedLink) (found []store.Found) {
+func withoutTails(side protocol.Side, links []reading.LoggedLink) (found []store.Found) {
 	for _, link := range links {
 		for _, payment := range link.Payments {
-			if payment.Tail == (client.Tag{}) {
+			if payment.Tail == (reading.Tag{}) {
 				found = append(found, store.FoundOf(side, payment))
 			}
 		}

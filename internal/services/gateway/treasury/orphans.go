@@ -6,8 +6,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -18,8 +19,8 @@ var forRepair = payments.Reason{
 }
 
 // DoubtOrphans puts the payments in doubt that may have been delivered, dropped by a reorg, and let stand by a repair since some block. It returns the block of
-// the last such repair, or 0. While a repair is due it returns client.ErrUnrepaired.
-func DoubtOrphans(ctx context.Context, nodes *client.Client, db *store.Store, side protocol.Side, sender common.Address, after uint64) (uint64, error) {
+// the last such repair, or 0. While a repair is due it returns following.ErrUnrepaired.
+func DoubtOrphans(ctx context.Context, nodes *sending.Client, db *store.Store, side protocol.Side, sender common.Address, after uint64) (uint64, error) {
 	orphans, err := nodes.Orphans(ctx, side, sender, after)
 	if err != nil || len(orphans.List) == 0 {
 		return orphans.RepairedAt, err
@@ -39,7 +40,7 @@ func (c *carrier) doubtOrphans(ctx context.Context, after uint64) (repairedAt ui
 	return DoubtOrphans(ctx, c.config.Client, c.config.Store, c.side, c.config.Key.Address(), after)
 }
 
-// delivered is a batch's client.LinkedBatch.Delivered. It takes in each repair once.
+// delivered is a batch's sending.LinkedBatch.Delivered. It takes in each repair once.
 func (c *carrier) delivered(ctx context.Context, number int64, after, repairedAt uint64) (map[common.Hash]bool, error) {
 	if c.repairedAt.Load() != repairedAt {
 		taken, err := c.doubtOrphans(ctx, after)
@@ -92,7 +93,7 @@ func (c *carrier) shutOutDropped(ctx context.Context) {
 			return err
 		}
 		orphans, err := c.config.Client.Orphans(ctx, c.side, c.config.Key.Address(), first.After)
-		if errors.Is(err, client.ErrUnrepaired) || len(orphans.List) > 0 {
+		if errors.Is(err, following.ErrUnrepaired) || len(orphans.List) > 0 {
 			c.chain.GiveWay()
 			return nil
 		}

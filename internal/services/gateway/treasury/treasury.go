@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -17,7 +18,7 @@ import (
 
 // Config is what a Treasury works with.
 type Config struct {
-	Client *client.Client
+	Client *sending.Client
 	Key    client.Key
 	Store  *store.Store
 	// Float is the backed tokens to keep on Brindle for instant payments.
@@ -39,7 +40,7 @@ func New(config Config) *Treasury {
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.
 // The room is that of the term's deposits.
-func (t *Treasury) Carriers(term context.Context, room *client.SharedRoom) ([]dispatch.Carrier, error) {
+func (t *Treasury) Carriers(term context.Context, room *sending.SharedRoom) ([]dispatch.Carrier, error) {
 	// A term often begins because the database has failed over. If this cannot look, Watch reports it.
 	checking, cancel := context.WithTimeout(term, checkEvery)
 	defer cancel()

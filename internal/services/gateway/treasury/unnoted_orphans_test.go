@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
@@ -95,7 +95,7 @@ func TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat(t *testing.T) {
 func TestAQueuedPaymentThatIsLikeALostOrphanIsNotSent(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		dropped, folder := erased(t, l, store.Deposits)
-		if err := recoverWith(t, l, folder, recovery.Config{PayQueued: true}, dropped...); !errors.Is(err, client.ErrUnrepaired) {
+		if err := recoverWith(t, l, folder, recovery.Config{PayQueued: true}, dropped...); !errors.Is(err, following.ErrUnrepaired) {
 			t.Fatalf("before the repair, the recovery returns %v", err)
 		}
 		govern(l, repairAndResume)
@@ -112,7 +112,7 @@ func TestNewSinceLiftsNoDoubtFromAPaymentThatWasAcceptedBeforeIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 				dropped, folder := erased(t, l, store.Deposits)
-				if err := recoverWith(t, l, folder, recovery.Config{}, dropped...); !errors.Is(err, client.ErrUnrepaired) {
+				if err := recoverWith(t, l, folder, recovery.Config{}, dropped...); !errors.Is(err, following.ErrUnrepaired) {
 					t.Fatalf("before the repair, the recovery returns %v", err)
 				}
 				if govern(l, repairAndResume); isListedFirst {
@@ -152,7 +152,7 @@ func TestANewPaymentIsNotTakenForTheOrphanOfARepairThatARecoveryWaitedFor(t *tes
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 				_, folder := erased(t, l, queue)
-				if err := recoverWith(t, l, folder, recovery.Config{}); !errors.Is(err, client.ErrUnrepaired) {
+				if err := recoverWith(t, l, folder, recovery.Config{}); !errors.Is(err, following.ErrUnrepaired) {
 					t.Fatalf("before the repair, the recovery returns %v", err)
 				}
 				govern(l, repairAndResume)

@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -48,7 +49,7 @@ func (t *Treasury) releaseEnds(ctx context.Context) error {
 	return t.config.Store.ReleaseEnds(ctx, ends)
 }
 
-func (t *Treasury) lacks(side protocol.Side, link client.ChainEnd) string {
+func (t *Treasury) lacks(side protocol.Side, link reading.ChainEnd) string {
 	return fmt.Sprintf("it lacks the treasury's batch in %s block %d", t.config.Client.Config().Deployment.Name(side), link.Block)
 }
 
@@ -100,7 +101,7 @@ func (c *carrier) mend(ctx context.Context) {
 	const patience = 3 * time.Second
 	soundAt := time.Now()
 	repeat(ctx, c.config.Log.With("task", "mend", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
-		if !errors.Is(c.chain.Trouble(), client.ErrOtherChain) {
+		if !errors.Is(c.chain.Trouble(), sending.ErrOtherChain) {
 			soundAt = time.Now()
 			return nil
 		}

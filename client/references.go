@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/protocol"
+)
+
+// Reference is a sender's own name for a payment: a text, or a number in a series.
+type Reference = reading.Reference
+
+// Text returns a text reference.
+func Text(text string) Reference {
+	return reading.Text(text)
+}
+
+// Number returns a numbered reference.
+func Number(series string, number uint64) Reference {
+	return reading.Number(series, number)
+}
+
+// ReferenceOf returns an order's text or number, for LookUp and Cancel.
+func ReferenceOf(o Order) Reference {
+	return sending.ReferenceOf(o)
+}
+
+// State is what has become of a reference.
+type State = reading.State
+
+// The states.
+const (
+	Unused    = reading.Unused // A transaction or a signed order that is on its way may still pay it.
+	Paid      = reading.Paid
+	Cancelled = reading.Cancelled
+	Expired   = reading.Expired // It is a number behind its window. It may or may not have been paid, and never will be now.
+)
+
+// Use says what has become of one reference.
+type Use = reading.Use
+
+// Uses has a Use for each reference that was asked about, in the same order.
+type Uses = reading.Uses
+
+// Payment is what a reference paid on its source. Status says whether it has arrived.
+type Payment = reading.Payment
+
+// LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
+// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly.
+func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
+	return c.engine.LookUp(ctx, direction, from, references...)
+}
+
+// MaxCancel is the most references in one call of Cancel, which keeps its transaction within the ledgers' gas limit.
+const MaxCancel = sending.MaxCancel
+
+// Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
+// It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
+//
+// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been and will not be made.
+func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Direction, unwanted ...Reference) (Uses, error) {
+	return c.engine.Cancel(ctx, key, direction, unwanted...)
+}

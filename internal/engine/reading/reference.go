@@ -1,0 +1,204 @@
+package reading
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Reference is a sender's own name for a payment: a text, or a number in a series.
+type Reference struct {
+	Text     string            `json:"reference,omitempty"`
+	Numbered transfer.Numbered `json:"numbered,omitzero"`
+}
+
+// Text returns a text reference.
+func Text(text string) Reference { return Reference{Text: text} }
+
+// Number returns a numbered reference.
+func Number(series string, number uint64) Reference {
+	return Reference{Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+func (r Reference) IsNumbered() bool { return r.Numbered != transfer.Numbered{} }
+
+// Ref is the reference as the ledger shows it. For a text, that is its Keccak-256 hash.
+func (r Reference) Ref() common.Hash {
+	if r.IsNumbered() {
+		ref, _ := r.Numbered.Ref() // validate reports the error.
+		return ref
+	}
+	return crypto.Keccak256Hash([]byte(r.Text))
+}
+
+func (r Reference) String() string {
+	if r.IsNumbered() {
+		return r.Numbered.String()
+	}
+	return fmt.Sprintf("the reference %q", r.Text)
+}
+
+func (r Reference) Validate() (err error) {
+	switch {
+	case r.IsNumbered() && r.Text != "":
+		err = errors.New("a reference is a text or a number, and not both")
+	case r.IsNumbered():
+		_, err = r.Numbered.Ref()
+	case r.Text == "":
+		err = errors.New("the order has no reference, which is what keeps it from being paid twice")
+	case !utf8.ValidString(r.Text):
+		err = fmt.Errorf("the reference %q is not UTF-8, so it would change if it were stored as JSON; use hex for bytes", r.Text)
+	}
+	if err != nil {
+		return Refuse("%w", err)
+	}
+	return nil
+}
+
+// State is what has become of a reference.
+type State string
+
+// The states.
+const (
+	Unused    State = "unused" // A transaction or a signed order that is on its way may still pay it.
+	Paid      State = "paid"
+	Cancelled State = "cancelled"
+	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
+)
+
+// Use says what has become of one reference.
+type Use struct {
+	Reference
+	State State `json:"state"`
+	// Final means that no reorg is expected to change the State. An unused reference is never final.
+	Final bool `json:"final"`
+	// Payment is set if it is Paid.
+	Payment *Payment `json:"payment,omitempty"`
+	// Conflict is set only in a UsedError. It means that the Payment is not the one that was ordered.
+	Conflict bool `json:"conflict,omitempty"`
+}
+
+// Payment is what a reference paid on its source. Status says whether it has arrived.
+type Payment struct {
+	To     common.Address  `json:"to"`
+	Amount protocol.Amount `json:"amount"`
+	Tx     common.Hash     `json:"tx"`
+	Block  uint64          `json:"block"`
+	// Spelling is the unclean text under which it was paid, if that is not the reference itself. See transfer.ReferenceTwins.
+	Spelling string `json:"spelling,omitempty"`
+	// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
+	Instant bool `json:"instant,omitempty"`
+	// OtherBridge is as in Sent.
+	OtherBridge common.Address `json:"other_bridge,omitzero"`
+}
+
+func (u Use) String() string {
+	switch p := u.Payment; {
+	case p != nil && p.Spelling != "":
+		return fmt.Sprintf("%s, spelled %+q, has already paid %s to %s, in transaction %s", u.Reference, p.Spelling, p.Amount, p.To, p.Tx)
+	case p != nil && p.Instant:
+		return fmt.Sprintf("%s has already paid %s to %s without crossing the bridge, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
+	case p != nil:
+		return fmt.Sprintf("%s has already paid %s to %s, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
+	case u.State == Expired:
+		return fmt.Sprintf("%s has expired, and the ledger no longer says whether it was paid", u.Reference)
+	}
+	return fmt.Sprintf("%s is %s", u.Reference, u.State)
+}
+
+// Uses has a Use for each reference that was asked about, in the same order.
+type Uses struct {
+	Uses []Use `json:"references"`
+	// AsOf names the blocks of which this is true.
+	AsOf transfer.AsOf `json:"as_of"`
+}
+
+// LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
+// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly.
+func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
+	if err := ValidateReferences(direction, references); err != nil {
+		return Uses{}, err
+	}
+	return Read(ctx, c, func(both Views) (Uses, error) {
+		source := both[direction.Source()]
+		found, err := source.LookUp(ctx, ClaimsOf(from, references))
+		if err == nil {
+			err = errors.Join(CheckClean(found), source.MarkFinal(ctx, found))
+		}
+		if err == nil && direction == protocol.Deposits {
+			err = both[protocol.Brindle].addInstant(ctx, found)
+		}
+		if err == nil && !AreFinal(found) {
+			err = source.Behind
+		}
+		return Uses{UsesOf(found), both.AsOf()}, err
+	})
+}
+
+func ValidateReferences(direction protocol.Direction, references []Reference) error {
+	for _, reference := range references {
+		if err := reference.Validate(); err != nil {
+			return err
+		}
+	}
+	return CheckDirection(direction)
+}
+
+func CheckClean(found []Claim) error {
+	for _, one := range found {
+		if err := transfer.CheckReference(one.Text); err != nil && one.State == Unused {
+			return Refuse("%w", err)
+		}
+	}
+	return nil
+}
+
+// NextInWindow returns the number after the highest that an account has used in its window. It knows nothing of orders that
+// are not yet in a block, so count on from there for those. Store the number with its order, and never ask again for a retry.
+func (c *Reader) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
+	return Read(ctx, c, func(both Views) (uint64, error) {
+		v := both[protocol.Brindle]
+		window, err := v.windowOf(ctx, v.Head.Hash, owner)
+		return uint64(window.Highest) + 1, errors.Join(err, v.Behind)
+	})
+}
+
+func (v *View) windowOf(ctx context.Context, at common.Hash, owner common.Address) (bindings.IMintWindow, error) {
+	return bridge.View(ctx, v.RPC, v.Custodian, at, bridge.Mint.PackWindowOf(owner), bridge.Mint.UnpackWindowOf)
+}
+
+// WindowSize is how many numbers a window holds.
+const WindowSize = 64
+
+func UsesOf(found []Claim) []Use {
+	uses := make([]Use, len(found))
+	for i, one := range found {
+		uses[i] = one.Use
+	}
+	return uses
+}
+
+func AreFinal(found []Claim) bool {
+	return !slices.ContainsFunc(found, func(one Claim) bool { return !one.Final })
+}
+
+// PaidRef is the reference under which a paid claim is on the ledger, which may be a twin's.
+func (c Claim) PaidRef() common.Hash {
+	return Reference{cmp.Or(c.Payment.Spelling, c.Text), c.Numbered}.Ref()
+}
+
+// Is reports whether there is a payment, of an amount to a recipient, that can be followed on this bridge under its own reference.
+func (p *Payment) Is(to common.Address, amount protocol.Amount, isInstant bool) bool {
+	return p != nil && *p == Payment{To: to, Amount: amount, Instant: isInstant, Tx: p.Tx, Block: p.Block}
+}

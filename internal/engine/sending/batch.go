@@ -1,0 +1,174 @@
+package sending
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
+const MaxBatch = 500
+
+// These are the most gas that each part of a batch takes.
+const (
+	gasPerPayment    = 1_500
+	gasPerText       = 28_500 // after a takeover, when version 1 is asked about it too
+	gasPerRunOfTexts = 13_600
+	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
+	gasPerRun = 65_000
+	// maxBatchGas is what a transaction has left for those parts.
+	maxBatchGas = params.MaxTxGas - 200_000
+)
+
+// SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
+// none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
+// An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
+// Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
+//
+// It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
+// the references has been used otherwise, the error is a *UsedError that names them. It is ErrTooLarge if the ledger needs smaller batches.
+func (c *Client) SendBatch(ctx context.Context, key reading.Key, orders []Order) (Sent, error) {
+	if err := validateBatch(c.Deployment, orders); err != nil {
+		return Sent{}, err
+	}
+	orders = withShortestLifetime(orders)
+	p := &payment{from: key.Address(), orders: orders}
+	allowance := c.newDraw(orders[0].Direction, p.from, totalOf(orders))
+	defer allowance.end()
+	return c.sendOnce(ctx, key, p, func(at *reading.View, state reading.LedgerState) (step, error) {
+		batch := bindings.Batch{Batches: reading.OldBatchesOf(p.found), Groups: groupsOf(state.Limits(), orders)}
+		most, spare := gasOf(batch.Groups)
+		if most > maxBatchGas {
+			return step{}, reading.Refuse("the batch falls into %d runs of texts or of consecutive numbers in one lane, which may not fit a transaction; "+
+				"sort texts by amount, keep a series of numbers for each lane, or send it in parts", len(batch.Groups))
+		}
+		if limit := at.Head.MaxGas; limit != 0 && most-spare > limit { // An estimate would only say that it reverts.
+			return step{}, reading.Refuse("%w for a block of %d gas", txmgr.ErrTooMuchGas, limit)
+		}
+		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
+			return approval, err
+		}
+		return step{Call: Call{Data: c.packBatch(orders[0], batch)}, spareGas: spare}, nil
+	})
+}
+
+// isTooLarge reports whether the nodes refuse a batch that they might take in parts.
+func (p *payment) isTooLarge(err error) bool {
+	return len(p.orders) > 1 && (errors.Is(err, txmgr.ErrTooMuchGas) || ethrpc.IsGasTooHigh(err) || ethrpc.IsOutOfGas(err) && !ethrpc.IsRevert(err))
+}
+
+// packBatch returns the calldata of a batch, with the direction and the lifetime of its first order.
+func (c *Client) packBatch(first Order, batch bindings.Batch) []byte {
+	if first.Direction == protocol.Deposits {
+		return bridge.Endpoint.PackDepositMany(first.asDeposit().Lifetime, batch)
+	}
+	return bridge.Minter.PackBurnMany(reading.BigOf(c.Ledgers[protocol.Ashgrove].ChainID), batch)
+}
+
+// withShortestLifetime gives some orders the one deadline that the Vault keeps for a batch. None is then minted later than it may be.
+func withShortestLifetime(orders []Order) []Order {
+	shortest := slices.MinFunc(orders, func(a, b Order) int {
+		return cmp.Compare(cmp.Or(a.Lifetime, transfer.DefaultLifetime), cmp.Or(b.Lifetime, transfer.DefaultLifetime))
+	})
+	orders = slices.Clone(orders)
+	for i := range orders {
+		orders[i].Lifetime = shortest.Lifetime
+	}
+	return orders
+}
+
+// groupsOf makes a group of each run of texts in a lane, and of each run of consecutive numbers in a lane. The texts keep their
+// order, because callers match a batch's transfers by position. The numbers ascend, which is the order in which they cost least.
+func groupsOf(limits protocol.LaneLimits, orders []Order) []bindings.Group {
+	untagged := make([]LinkedOrder, len(orders))
+	for i, order := range orders {
+		untagged[i] = LinkedOrder{To: order.To, Amount: order.Amount, Ref: order.Ref()}
+	}
+	groups, _ := taggedGroupsOf(limits, untagged)
+	return groups
+}
+
+// taggedGroupsOf is groupsOf, and also returns the tags in the order of the groups.
+func taggedGroupsOf(limits protocol.LaneLimits, orders []LinkedOrder) (groups []bindings.Group, tags []byte) {
+	numbered := slices.DeleteFunc(slices.Clone(orders), LinkedOrder.isText)
+	slices.SortFunc(numbered, func(a, b LinkedOrder) int { return a.Ref.Cmp(b.Ref) })
+	orders = append(slices.DeleteFunc(slices.Clone(orders), func(o LinkedOrder) bool { return !o.isText() }), numbered...)
+	continues := func(before, o LinkedOrder) bool {
+		return limits.LaneOf(o.Amount) == limits.LaneOf(before.Amount) && (o.isText() || o.Ref == protocol.RefPlus(before.Ref, 1))
+	}
+	for i, order := range orders {
+		if i == 0 || !continues(orders[i-1], order) {
+			groups = append(groups, bindings.Group{})
+		}
+		group := &groups[len(groups)-1]
+		if order.isText() {
+			group.Texts = append(group.Texts, order.Ref[:]...)
+		} else if len(group.Payments) == 0 {
+			group.FirstRef = order.Ref
+		}
+		group.Payments = protocol.AppendPayment(group.Payments, order.To, order.Amount)
+	}
+	return groups, packTags(orders)
+}
+
+// gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get
+// in ahead, and use higher numbers or move the boundaries of the chunks.
+func gasOf(groups []bindings.Group) (most, spare uint64) {
+	for _, group := range groups {
+		count := uint64(len(group.Payments) / protocol.PaymentSize)
+		most += count * gasPerPayment
+		if _, first, isNumbered := protocol.SplitRef(group.FirstRef); isNumbered {
+			spare += (1 + (first%128+count-1)/128) * gasPerRun
+		} else {
+			most += gasPerRunOfTexts + count*gasPerText
+		}
+	}
+	spare = max(spare, gasPerRun)
+	return most + spare, spare
+}
+
+func validateBatch(d protocol.Deployment, orders []Order) error {
+	if len(orders) == 0 || len(orders) > MaxBatch {
+		return reading.Refuse("a batch holds 1 to %d orders, not %d", MaxBatch, len(orders))
+	}
+	seen := map[common.Hash]bool{}
+	var inWindow []uint64
+	for i, order := range orders {
+		switch err := order.validate(d); {
+		case err != nil:
+			return blame(orders, i, err)
+		case order.Direction != orders[0].Direction:
+			return reading.Refuse("a batch holds deposits or burns, not both")
+		case seen[order.Ref()]:
+			return reading.Refuse("the batch has %s twice", ReferenceOf(order))
+		}
+		seen[order.Ref()] = true
+		if number, isInWindow := order.windowNumber(); isInWindow {
+			inWindow = append(inWindow, number)
+		}
+	}
+	if len(inWindow) > 0 {
+		return checkWindowSpan(slices.Min(inWindow), slices.Max(inWindow))
+	}
+	return nil
+}
+
+// checkWindowSpan refuses a number that would make another of the same call expire, before its payment could be seen.
+func checkWindowSpan(lowest, number uint64) error {
+	if number >= lowest+reading.WindowSize {
+		return reading.Refuse("the numbers %d and %d do not fit one window of %d; send the lower first, or use another series", lowest, number, reading.WindowSize)
+	}
+	return nil
+}

@@ -1,0 +1,280 @@
+package sending
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/math"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// maxLinked is the most orders in a linked batch. Twice as many would save under 2% of the gas.
+	maxLinked = 1_000
+	// gasPerInstant is the most that an instant payment takes: that of an issuer's token, to an account that holds none.
+	gasPerInstant = 45_000
+	// gasPerGroup is the most that another group of numbers takes, and gasPerSkip what it takes besides if it skips some.
+	gasPerGroup, gasPerSkip = 17_000, 23_000
+	// leastGasCap bounds how small a node that lies can make the batches.
+	leastGasCap = 2_000_000
+)
+
+// LinkedOrder is a payment of a LinkedBatch. Consecutive numbers, in a series for each lane, cost the least gas.
+type LinkedOrder struct {
+	To     common.Address
+	Tag    reading.Tag
+	Amount protocol.Amount
+	Ref    common.Hash // as Reference.Ref gives it
+	// Tail, unless it is zero, is logged too. Among millions of payments, four bytes do not tell one from all others.
+	Tail reading.Tag
+}
+
+// LinkedBatch is orders that one transaction of a Chain pays: deposits with the default lifetime on Ashgrove, and burns on Brindle.
+type LinkedBatch struct {
+	Link reading.Link
+	// Instant pays the recipients on Brindle instead, from the sender's own tokens. Such payments share the references of burns.
+	Instant bool
+	Orders  []LinkedOrder
+	// Notes are logged if the batch runs without orders.
+	Notes []byte
+	// After is a final block from before the batch was first added, such as Checked.Final.
+	After uint64
+	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge, in some block. It returns the references of the orders
+	// whose transfers were carried out before a reorg dropped the batch. The batch goes without those, and reports them as unpaid.
+	Delivered func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error)
+}
+
+// FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
+// Whichever of them are left out later, the others still fit one transaction.
+func FitLinked(orders []LinkedOrder, instant bool) int {
+	return fitWithGaps(orders, instant, maxBatchGas)
+}
+
+// fitWithGaps allows for the worst case, in which every other number is left out.
+func fitWithGaps(orders []LinkedOrder, instant bool, mostGas uint64) int {
+	orders = orders[:fitLinked(orders, instant, mostGas)]
+	gas := uint64(protocol.Lanes * gasPerRun)
+	for i, order := range orders {
+		if gas += gasPerPayment; order.isText() {
+			gas += gasPerText + gasPerRunOfTexts
+		} else {
+			gas += (gasPerGroup + gasPerSkip) / 2
+		}
+		if i > 0 && gas > mostGas*3/4 {
+			return i
+		}
+	}
+	return len(orders)
+}
+
+func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
+	gas := uint64(protocol.Lanes * gasPerRun)
+	for i, order := range orders {
+		if gas += gasPerPayment; instant {
+			gas += gasPerInstant
+		}
+		if order.isText() {
+			gas += gasPerText + gasPerRunOfTexts
+		}
+		if i == maxLinked || i > 0 && gas > mostGas/2 { // The rest is slack for a ledger whose prices are higher.
+			return i
+		}
+	}
+	return len(orders)
+}
+
+// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all, if FitLinked allowed them
+// for a transaction as large.
+func fitting(limits protocol.LaneLimits, orders []LinkedOrder, mostGas uint64) []LinkedOrder {
+	for ; ; orders = orders[:len(orders)/2] {
+		groups, _ := taggedGroupsOf(limits, orders)
+		if gasOfLinked(groups) <= mostGas*3/4 || len(orders) <= 1 {
+			return orders
+		}
+	}
+}
+
+// gasOfLinked returns the most gas that a linked batch's groups take. No other transaction uses their series.
+func gasOfLinked(groups []bindings.Group) (gas uint64) {
+	var next common.Hash
+	for _, group := range groups {
+		count := uint64(len(group.Payments) / protocol.PaymentSize)
+		series, _, isNumbered := protocol.SplitRef(group.FirstRef)
+		previous, _, wasNumbered := protocol.SplitRef(next)
+		switch gas += count * gasPerPayment; {
+		case !isNumbered:
+			gas += gasPerRunOfTexts + count*gasPerText
+		case group.FirstRef == next:
+			gas += gasPerGroup
+		case wasNumbered && series == previous:
+			gas += gasPerGroup + gasPerSkip
+		default:
+			gas += gasPerRun
+		}
+		next = protocol.RefPlus(group.FirstRef, count)
+	}
+	return gas
+}
+
+func (o LinkedOrder) isText() bool { return reading.OwnRef{Hash: o.Ref}.IsText() }
+
+// openBatch is a batch that has been added, and is not settled.
+type openBatch struct {
+	LinkedBatch
+	hash    reading.LinkHash
+	value   protocol.Amount
+	settled func(unpaid []int)
+}
+
+// missingFrom returns the indexes of the orders that are not among some payments.
+func (b *openBatch) missingFrom(paid []reading.TaggedPayment) (missing []int) {
+	isPaid := make(map[common.Hash]bool, len(paid))
+	for _, payment := range paid {
+		isPaid[payment.Ref] = true
+	}
+	for i, order := range b.Orders {
+		if !isPaid[order.Ref] {
+			missing = append(missing, i)
+		}
+	}
+	return missing
+}
+
+func valueOf(batches []*openBatch) (value protocol.Amount) {
+	for _, b := range batches {
+		value += b.value
+	}
+	return value
+}
+
+// unpack returns some orders without their references, and a claim on each text, by the index of its order.
+func (ch *Chain) unpack(linked []LinkedOrder) (orders []Order, texts map[int]reading.Claim) {
+	orders, texts = make([]Order, len(linked)), map[int]reading.Claim{}
+	for i, order := range linked {
+		if orders[i] = (Order{Direction: ch.ledger.Side.Outbound(), To: order.To, Amount: order.Amount}); order.isText() {
+			texts[i] = reading.Claim{OwnRef: reading.OwnRef{Owner: ch.key.Address(), Hash: order.Ref}}
+		}
+	}
+	return orders, texts
+}
+
+// stepFor returns the call of a batch, or an approval. Pending batches ahead of it will spend some amount first.
+func (ch *Chain) stepFor(ctx context.Context, at *reading.View, b *openBatch, ahead protocol.Amount) (step, error) {
+	state, err := at.State(ctx)
+	if err != nil {
+		return step{}, err
+	}
+	if len(b.Orders) > 0 {
+		next, err := ch.payingStep(ctx, at, state, b, ahead)
+		if !errors.Is(err, reading.ErrRefused) || !ch.givesWay(b) {
+			return next, err
+		}
+	}
+	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link, Notes: b.Notes})
+}
+
+// payingStep is stepFor for a batch that keeps the orders which the ledger would take.
+func (ch *Chain) payingStep(ctx context.Context, at *reading.View, state reading.LedgerState, b *openBatch, ahead protocol.Amount) (step, error) {
+	spender := at.Spender(state)
+	if b.Instant && at.Token != at.Custodian { // The mint of version 1's token can burn without an allowance, but not transfer.
+		spender = at.Custodian
+	}
+	if spender != (common.Address{}) {
+		held, err := at.FundsOf(ctx, ch.key.Address())
+		if err != nil {
+			return step{}, err
+		}
+		if held.Allowed[spender] < ahead+b.value {
+			return approvalStep(ctx, at, ch.key.Address(), spender, held, math.MaxBig256)
+		}
+	}
+	due := b.LinkedBatch
+	// SECURITY: a repair keeps what a dropped transfer delivered, and frees its number. The same order would be delivered again.
+	if b.Delivered != nil && !b.Instant && state.RepairedAt > b.After {
+		isDelivered, err := b.Delivered(ctx, state.RepairedAt)
+		if err != nil {
+			return step{}, err
+		}
+		due.Orders = slices.DeleteFunc(slices.Clone(b.Orders), func(o LinkedOrder) bool { return isDelivered[o.Ref] })
+	}
+	next, err := ch.estimated(ctx, at, due)
+	if !ethrpc.IsRevert(err) {
+		return next, err
+	}
+	orders, texts := ch.unpack(due.Orders)
+	verdicts, err := ch.judge(ctx, at, orders, texts, CheckOptions{Instant: b.Instant, Reserve: ahead})
+	if err != nil {
+		return step{}, err
+	}
+	payable := LinkedBatch{Link: b.Link, Instant: b.Instant}
+	for i, verdict := range verdicts {
+		if verdict.Err == nil {
+			payable.Orders = append(payable.Orders, due.Orders[i])
+		}
+	}
+	if next, err = ch.estimated(ctx, at, payable); ethrpc.IsRevert(err) {
+		err = rejection(at, err)
+	}
+	return next, err
+}
+
+// estimated returns the call of all or part of a batch. That reverts until the batch before it has run, so the estimate is of a call that follows
+// the ledger's last link instead.
+func (ch *Chain) estimated(ctx context.Context, at *reading.View, b LinkedBatch) (step, error) {
+	from := ch.key.Address()
+	last, err := at.LastLink(ctx, from)
+	if err != nil {
+		return step{}, err
+	}
+	state, _ := at.State(ctx) // LastLink has read it.
+	limits := state.Limits()
+	if b.Instant { // A group may mix lanes.
+		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
+	}
+	mostGas := ch.mostGas(at)
+	b.Orders = fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas)
+	orders, texts := ch.unpack(b.Orders)
+	found, err := at.LookUpTexts(ctx, texts)
+	if err != nil {
+		return step{}, err
+	}
+	batch := bindings.Batch{Link: bindings.Link{Id: b.Link.ID}}
+	batch.Groups, batch.Link.Tags = taggedGroupsOf(limits, b.Orders)
+	// SECURITY: naming the batches of version 1 vouches that they have paid none of the texts.
+	if !slices.ContainsFunc(found, reading.Claim.IsUsed) {
+		batch.Batches = reading.OldBatchesOf(found)
+	}
+	batch.Batches = marked(state, batch.Batches)
+	after := func(previous reading.LinkHash) Call {
+		switch batch.Link.Previous = previous; {
+		case len(orders) == 0:
+			return bareLink(reading.Link{Previous: previous, ID: b.Link.ID}, state, from, b.Notes)
+		case b.Instant:
+			return Call{To: state.Contracts.Endpoint, Data: bridge.Minter.PackPayMany(batch)}
+		}
+		return Call{To: state.Contracts.Endpoint, Value: feesOf(state, orders), Data: ch.client.packBatch(orders[0], batch)}
+	}
+	trial := after(last.Hash)
+	gas, err := at.Unpinned.EstimateGas(ctx, ethereum.CallMsg{From: from, To: &trial.To, Value: trial.Value, Data: trial.Data}, at.Head.Hash)
+	return step{Call: after(b.Link.Previous), gas: gas + gas/16 + spareGas}, err
+}
+
+// packTags returns what a link logs for some orders: their tags, and then their tails if any has one.
+func packTags(orders []LinkedOrder) (tags []byte) {
+	var tails []byte
+	for _, order := range orders {
+		tags, tails = append(tags, order.Tag[:]...), append(tails, order.Tail[:]...)
+	}
+	if slices.ContainsFunc(tails, func(b byte) bool { return b != 0 }) {
+		return slices.Concat(tags, tails, []byte{reading.TailsMark})
+	}
+	return tags
+}

@@ -1,0 +1,109 @@
+package sending
+
+import (
+	"math"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const minLifetime = 15 * time.Minute
+
+// Order is one payment across the bridge.
+type Order struct {
+	Direction protocol.Direction `json:"direction"`
+	To        common.Address     `json:"to"`
+	Amount    protocol.Amount    `json:"amount"`
+	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger, so it must pass transfer.CheckReference.
+	// It is the idempotency key: one order is paid for each direction, sender and reference.
+	Reference string `json:"reference,omitempty"`
+	// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
+	Numbered transfer.Numbered `json:"numbered,omitzero"`
+	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour, and over 26 hours counts as 26.
+	Lifetime time.Duration `json:"lifetime,omitempty"`
+	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
+	IgnoreQueue bool `json:"ignore_queue,omitempty"`
+	// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
+	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
+	// It is not in the JSON, which a sponsor gets, so store it beside that.
+	NewSince time.Time `json:"-"`
+}
+
+// Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
+func Deposit(to common.Address, amount protocol.Amount, reference string) Order {
+	return Order{Direction: protocol.Deposits, To: to, Amount: amount, Reference: reference}
+}
+
+// Burn is an order to burn backed tokens on Brindle, and release the same amount of dollars to an account on Ashgrove.
+func Burn(to common.Address, amount protocol.Amount, reference string) Order {
+	return Order{Direction: protocol.Payouts, To: to, Amount: amount, Reference: reference}
+}
+
+// NumberedDeposit is Deposit with a numbered reference.
+func NumberedDeposit(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return Order{Direction: protocol.Deposits, To: to, Amount: amount, Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+// NumberedBurn is Burn with a numbered reference.
+func NumberedBurn(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return Order{Direction: protocol.Payouts, To: to, Amount: amount, Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+// ReferenceOf returns an order's text or number, for LookUp and Cancel.
+func ReferenceOf(o Order) reading.Reference {
+	return reading.Reference{Text: o.Reference, Numbered: o.Numbered}
+}
+
+// Ref is the reference as the ledger shows it.
+func (o Order) Ref() common.Hash { return ReferenceOf(o).Ref() }
+
+// SentAs reports whether a transfer is the one that an account sent for this order, in a transaction. Anyone can carry
+// out a signed order in one transaction with other transfers, under the same reference.
+func (o Order) SentAs(t transfer.Transfer, from common.Address, tx common.Hash) bool {
+	return t.Source.Hash == tx && t.Direction == o.Direction && t.Kind != protocol.Refund.String() &&
+		t.Sender == from && t.Ref == o.Ref() && t.Recipient == o.To && t.Amount == o.Amount
+}
+
+// validate refuses an order that is invalid regardless of the ledgers' state.
+func (o Order) validate(d protocol.Deployment) error {
+	switch err := ReferenceOf(o).Validate(); {
+	case err != nil:
+		return err
+	case bridge.IsDeadEnd(d, o.To):
+		return refuseDeadEnd(o.To)
+	case o.Lifetime != 0 && o.Direction != protocol.Deposits:
+		return reading.Refuse("only a deposit has a lifetime; a burn never expires")
+	case o.Lifetime != 0 && (o.Lifetime < minLifetime || o.Lifetime > math.MaxUint32*time.Second):
+		return reading.Refuse("a lifetime of %s is out of range; the least is %s", o.Lifetime, minLifetime)
+	}
+	return reading.CheckDirection(o.Direction)
+}
+
+func totalOf(orders []Order) (total protocol.Amount) {
+	for _, order := range orders {
+		total += order.Amount
+	}
+	return total
+}
+
+func (o Order) asDeposit() bindings.IVaultDeposit {
+	return bindings.IVaultDeposit{
+		Recipient: o.To, Amount: reading.BigOf(uint64(o.Amount)), Lifetime: uint32(o.Lifetime / time.Second), Ref: o.Ref(),
+	}
+}
+
+func (o Order) asBurn(d protocol.Deployment) bindings.IMinterBurn {
+	return bindings.IMinterBurn{Amount: reading.BigOf(uint64(o.Amount)), ChainId: reading.BigOf(d.Ashgrove.ChainID), Recipient: o.To, Ref: o.Ref()}
+}
+
+// windowNumber returns an order's number, if it is a burn in its sender's window.
+func (o Order) windowNumber() (_ uint64, isInWindow bool) {
+	series, number, isNumbered := protocol.SplitRef(o.Ref())
+	return number, isNumbered && series == protocol.Window && o.Direction == protocol.Payouts
+}

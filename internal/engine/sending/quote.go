@@ -1,0 +1,109 @@
+package sending
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Quote is QuoteOrder for a caller that knows only the amount.
+func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (reading.Quote, error) {
+	return c.QuoteOrder(ctx, common.Address{}, Order{Direction: direction, Amount: amount})
+}
+
+// QuoteOrder describes an order before it is sent, by the check that Send makes of a new payment. The sender, the recipient
+// and the reference may be left out, and are then not checked. It does not check that the sender can pay for gas.
+//
+// An order that is invalid, or whose amount is out of range, has no quote: the error is ErrRefused.
+func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Order) (reading.Quote, error) {
+	complete := order
+	if complete.To = cmp.Or(order.To, common.MaxAddress); ReferenceOf(order) == (reading.Reference{}) {
+		complete.Reference = "any"
+	}
+	var senders []common.Address
+	if from != (common.Address{}) {
+		senders = append(senders, from)
+	}
+	if err := complete.validate(c.Deployment); err != nil {
+		return reading.Quote{}, err
+	}
+	return reading.Read(ctx, c.Reader, func(both reading.Views) (reading.Quote, error) {
+		if err := both.Behind(); err != nil {
+			return reading.Quote{}, err
+		}
+		found, err := c.readConditions(ctx, both, senders, []Order{order})
+		if err != nil {
+			return reading.Quote{}, err
+		}
+		if err := checkAmount(found.Snapshot, order.Amount); err != nil {
+			return reading.Quote{}, fmt.Errorf("%w (as of %s)", err, both.AsOf().Blocks(c.Deployment))
+		}
+		quote := found.quote(from, order)
+		if found.queue.AtBest().Wait(quote.Lane, order.Amount) != found.queue.Wait(quote.Lane, order.Amount) {
+			return reading.Quote{}, errUnreadQueue
+		}
+		if quote.Refusal == "" && ReferenceOf(order) != (reading.Reference{}) { // An unknown sender is like no lost transfer's.
+			if err = checkNotLost(ctx, found.Snapshot, cmp.Or(from, common.MaxAddress), []Order{order}); errors.Is(err, reading.ErrRefused) {
+				quote.Refusal, err = reading.ReasonOf(err).Error(), nil
+			}
+		}
+		if err == nil && order.Direction == protocol.Deposits && quote.Refusal == "" {
+			quote.Refusal, err = dollarStop(ctx, found.Source, senders)
+		}
+		quote.Fits = quote.Fits && quote.Refusal == ""
+		return quote, err
+	})
+}
+
+// dollarStop says how the dollar's issuer stops deposits, if it does. Send learns that from its simulation.
+func dollarStop(ctx context.Context, v *reading.View, senders []common.Address) (string, error) {
+	parties := append([]common.Address{v.Custodian}, senders...)
+	questions, stops := []bridge.Question{bridge.Word(v.Token, reading.Token.PackPaused())}, []string{"has paused it"}
+	for _, party := range parties {
+		questions, stops = append(questions, bridge.Word(v.Token, reading.Token.PackIsBlacklisted(party))), append(stops, "has blacklisted "+party.Hex())
+	}
+	answers, err := bridge.Bundle(ctx, v.RPC, v.Head.Hash, questions...)
+	for i, answer := range answers {
+		if reading.AmountOf(answer) != 0 {
+			return "the deposit would revert, because the dollar's issuer " + stops[i], nil
+		}
+	}
+	return "", v.Named(err)
+}
+
+func (c *conditions) quote(from common.Address, order Order) reading.Quote {
+	lane := c.Outbox.Limits().LaneOf(order.Amount)
+	wait := c.queue.Wait(lane, order.Amount)
+	quote := reading.Quote{
+		Fits:           wait == 0,
+		Lane:           lane,
+		Confirmations:  c.Outbox.Depth().WithTagLag(c.tagLag).Required(lane, c.Source.Head.Number+1),
+		FinalityTag:    c.Outbox.Tag(),
+		Signatures:     uint64(c.Inbox.Threshold),
+		Paused:         c.Outbox.Paused || c.Inbox.Paused,
+		Closed:         c.Outbox.InPhase() != bridge.Open || order.Direction == protocol.Deposits && c.IsWindingDown(),
+		WindingDown:    c.IsWindingDown(),
+		PaidOut:        reading.SharedOf(bridge.Ratio(c.Books.Ratio), order.Amount),
+		Room:           c.Status().Room(lane),
+		Ahead:          c.Status().InFlight(lane),
+		CapWaitSeconds: uint64((wait + time.Second - 1) / time.Second),
+		WouldExpire:    order.Direction == protocol.Deposits && transfer.Outlasts(wait+c.overrun, order.Lifetime),
+		Minimum:        minimumOf(c.Snapshot),
+		Maximum:        c.Outbox.Limits().Max(),
+		FeeWei:         c.Outbox.Fee(order.Amount),
+		AsOf:           c.views.AsOf(),
+	}
+	if refusal := c.refusal(from, []Order{order}); refusal != nil {
+		quote.Fits, quote.Refusal = false, reading.ReasonOf(refusal).Error()
+	}
+	return quote
+}
