@@ -91,7 +91,7 @@ func (p Past) Seed(ctx context.Context, location string, progress func(line stri
 	if p.Transfers > maxTransfers || p.Batch == 0 {
 		return fmt.Errorf("there can be at most %d transfers, and a batch has at least one", maxTransfers)
 	}
-	store, err := index.Open(ctx, location, genesis.Deployment)
+	store, err := index.Open(ctx, location, protocol.OnlyRoute(genesis.Deployment))
 	if err != nil {
 		return err
 	}

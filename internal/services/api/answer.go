@@ -161,30 +161,38 @@ func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
 }
 
 // notFound says that there is no such transfer up to the blocks of an empty page, unless the replica cannot tell.
-func (s *server) notFound(page TransferPage, what string) error {
+func (s *server) notFound(ctx context.Context, page TransferPage, what string) error {
 	detail := fmt.Sprintf("There is no %s up to %s", what, page.AsOf.Blocks(s.contracts))
 	if !page.PrunedBefore.IsZero() {
 		detail += ", unless it ended before " + page.PrunedBefore.Format(time.RFC3339) + ", which is beyond this replica's retention"
 	}
-	return deny(page, detail+".", nil)
+	return s.deny(ctx, page, detail+".", nil)
 }
 
 // noTransfer is notFound for a transaction that succeeded in a block within the retention.
-func (s *server) noTransfer(page TransferPage, tx common.Hash, side protocol.Side, block uint64) error {
+func (s *server) noTransfer(ctx context.Context, page TransferPage, tx common.Hash, side protocol.Side, block uint64) error {
 	detail := fmt.Sprintf("Transaction %s ran in %s block %d, and the bridge has no transfer under it up to %s.",
 		tx, s.contracts.Name(side), block, page.AsOf.Blocks(s.contracts))
 	if side == protocol.Brindle {
 		detail += " An instant payment is such a transaction, because it does not cross the bridge."
 	}
 	page.PrunedBefore = time.Time{}
-	return deny(page, detail, &Ran{side.String(), block, page.tips[side].State.Finality().FinalAt(protocol.Lanes-1, block) <= page.tips[side].Number})
+	return s.deny(ctx, page, detail, &Ran{side.String(), block, page.tips[side].State.Finality().FinalAt(protocol.Lanes-1, block) <= page.tips[side].Number})
 }
 
-func deny(page TransferPage, detail string, ran *Ran) error {
+func (s *server) deny(ctx context.Context, page TransferPage, detail string, ran *Ran) error {
 	if page.lacksVersion1 {
 		return behindError(index.ErrLacksVersion1)
 	}
-	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}, page.AsOf, page.PrunedBefore, ran}
+	unchecked := uncheckedIn(ctx)
+	if len(s.routes.network) > 1 {
+		detail += fmt.Sprintf(" That is said of the route %s, and the others are under /routes/NAME.", s.route.Name)
+	}
+	if len(unchecked) > 0 {
+		detail += " This replica cannot tell for " + strings.Join(unchecked, ", ") + "."
+	}
+	problem := huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}
+	return &NotFound{problem, s.route.Name, unchecked, page.AsOf, page.PrunedBefore, ran}
 }
 
 func tryAgain(problem error) error {

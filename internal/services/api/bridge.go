@@ -111,7 +111,7 @@ func (s *server) status(ctx context.Context, _ *Since) (Status, error) {
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
 	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
 	status := Status{
-		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
+		Route: s.route.Name, Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
 		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
 	}
 	if tipsErr == nil {
@@ -248,5 +248,5 @@ func (s *server) deployment(tips index.Tips) Deployment {
 		return shown
 	}
 	limits := tips[protocol.Ashgrove].State.Limits()
-	return Deployment{endOf(protocol.Ashgrove), endOf(protocol.Brindle), protocol.Decimals, limits[:], s.asOf(tips)}
+	return Deployment{s.route.Name, endOf(protocol.Ashgrove), endOf(protocol.Brindle), protocol.Decimals, limits[:], s.asOf(tips)}
 }

@@ -1,10 +1,11 @@
 package api
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,14 +20,14 @@ import (
 	"trestle.example/trestle/web"
 )
 
-// IndexFile is the name of the SQLite index within the data folder.
+// IndexFile is the name of the first route's SQLite index within the data folder.
 const IndexFile = "index.db"
 
 // Config is a replica's TOML file.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public deployment file
+	Deployment string `toml:"deployment"` // path of the public network or deployment file
 	Listen     string `toml:"listen"`
-	// DataDir holds the index, unless Database is the URL of a PostgreSQL database for this replica alone.
+	// DataDir holds the indexes, unless Database is the URL of a PostgreSQL database for this replica alone.
 	DataDir  string   `toml:"data_dir,omitempty"`
 	Database string   `toml:"database,omitempty"`
 	Signers  []string `toml:"signers"` // their feeds
@@ -37,12 +38,13 @@ type Config struct {
 	// GatewayURLs are the replicas of a gateway that sponsors the web app's visitors, as their browsers reach them.
 	GatewayURLs web.Gateways `toml:"gateway_urls,omitempty"`
 
-	Ashgrove NodeConfig  `toml:"ashgrove"`
-	Brindle  NodeConfig  `toml:"brindle"`
-	Limits   Limits      `toml:"limits"`
-	Webhooks []Webhook   `toml:"webhook,omitempty"`
-	TLS      service.TLS `toml:"tls,omitempty"`
-	Ops      service.Ops `toml:"ops"`
+	Ashgrove NodeConfig                    `toml:"ashgrove"`
+	Brindle  NodeConfig                    `toml:"brindle"`
+	Routes   configfile.Routes[NodeConfig] `toml:"route,omitempty"`
+	Limits   Limits                        `toml:"limits"`
+	Webhooks []Webhook                     `toml:"webhook,omitempty"`
+	TLS      service.TLS                   `toml:"tls,omitempty"`
+	Ops      service.Ops                   `toml:"ops"`
 }
 
 // NodeConfig says how to reach one ledger. Use public nodes or validators, and never a signer's node.
@@ -54,7 +56,10 @@ type NodeConfig struct {
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
 
-// Limits are the rate limits. They keep one client from crowding out the others, and protect the nodes.
+// IsSet implements configfile.Table.
+func (l NodeConfig) IsSet() bool { return len(l.URLs) > 0 }
+
+// Limits are each route's rate limits. They keep one client from crowding out the others, and protect the nodes.
 type Limits struct {
 	// Rate is the requests per second allowed to one IPv4 address or IPv6 /64. The burst is twice that.
 	Rate int `toml:"rate"`
@@ -70,6 +75,9 @@ type Webhook struct {
 	webhook.Config
 	// Address, if set, limits the events to the transfers that this account sends or receives.
 	Address *common.Address `toml:"address,omitempty"`
+	// Routes are those whose events it gets. Without any, that is the first route, or the only one that is served.
+	// SECURITY: a receiver that does not tell routes apart would void one's events by another's hashes, so it must ask for more.
+	Routes []string `toml:"routes,omitempty"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
@@ -84,6 +92,7 @@ func DefaultConfig() Config {
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
+	config.Routes = configfile.DefaultRoutes(path, config.Brindle)
 	err := configfile.Load(path, &config)
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA)
 	configfile.Resolve(path, config.TLS.Files()...)
@@ -111,10 +120,10 @@ func (c Config) Validate() error {
 		hooks = append(hooks, hook.Config)
 	}
 	return errors.Join(webhook.Validate(hooks), service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), feed.CheckURLs(c.Signers),
-		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.GatewayURLs.Validate(), c.Ops.Validate())
+		checkNode("ashgrove", c.Ashgrove), c.Routes.Check(c.Brindle, checkNode), c.GatewayURLs.Validate(), c.Ops.Validate())
 }
 
-func (l NodeConfig) validate(name string) error {
+func checkNode(name string, l NodeConfig) error {
 	if l.MaxHeadAge.Duration <= 0 {
 		return fmt.Errorf("%s.max_head_age must be positive", name)
 	}
@@ -125,6 +134,48 @@ func (c Config) ledger(side protocol.Side) NodeConfig {
 	return [...]NodeConfig{c.Ashgrove, c.Brindle}[side]
 }
 
-func (c Config) indexLocation() string {
-	return cmp.Or(c.Database, filepath.Join(c.DataDir, IndexFile))
+// Served returns the routes that the file has tables for. It fails if a webhook asks for another.
+func (c Config) Served(network protocol.Network) ([]configfile.Served[NodeConfig], error) {
+	served, err := c.Routes.Served(network, c.Brindle)
+	if err != nil {
+		return nil, err
+	}
+	for _, hook := range c.Webhooks {
+		if len(hook.Routes) == 0 && len(served) > 1 && !served[0].IsFirst {
+			return nil, fmt.Errorf("webhook %s needs routes, since this replica does not serve the first route", hook.Name)
+		}
+		for _, name := range hook.Routes {
+			route, err := network.Route(name)
+			if err != nil {
+				return nil, fmt.Errorf("webhook %s: %w", hook.Name, err)
+			}
+			if !slices.ContainsFunc(served, func(one configfile.Served[NodeConfig]) bool { return one.Name == route.Name }) {
+				return nil, fmt.Errorf("webhook %s asks for the route %s, which needs a table [route.%[2]s]", hook.Name, route.Name)
+			}
+		}
+	}
+	return served, nil
+}
+
+// of returns the settings as one route's server takes them.
+func (c Config) of(route configfile.Served[NodeConfig], served []configfile.Served[NodeConfig]) Config {
+	c.Brindle, c.Signers = route.Table, route.Under(c.Signers...)
+	c.Webhooks = slices.DeleteFunc(slices.Clone(c.Webhooks), func(hook Webhook) bool {
+		if len(hook.Routes) == 0 {
+			return route.Name != served[0].Name
+		}
+		return !slices.ContainsFunc(hook.Routes, func(name string) bool { return strings.EqualFold(name, route.Name) })
+	})
+	return c
+}
+
+// indexLocation names a further route's file after its contracts, so that a route can be renamed.
+func (c Config) indexLocation(route protocol.Route) string {
+	switch {
+	case c.Database != "":
+		return c.Database
+	case route.IsFirst:
+		return filepath.Join(c.DataDir, IndexFile)
+	}
+	return filepath.Join(c.DataDir, fmt.Sprintf("index-%.8x.db", route.Identity()))
 }

@@ -16,7 +16,7 @@ import (
 // encoding/json, with every field set and unset.
 
 // transferBytes is the usual length of a transfer's JSON.
-const transferBytes = 900
+const transferBytes = 1_000
 
 // object is JSON that ends inside an object. A method that adds a member leaves out a zero value, unless it is required.
 type object []byte
@@ -69,7 +69,8 @@ func (o object) tx(name string, tx *Tx) object {
 	if tx == nil {
 		return o
 	}
-	o = append(o.key(name), '{').text("ledger", tx.Ledger, required).hex("hash", tx.Hash[:], required).number("block", tx.Block, optional)
+	o = append(o.key(name), '{').text("ledger", tx.Ledger, required).text("ledger_name", tx.LedgerName, required)
+	o = o.hex("hash", tx.Hash[:], required).number("block", tx.Block, optional)
 	return append(o.time("time", tx.Time).progress("confirmations", tx.Confirmations), '}')
 }
 
@@ -89,7 +90,8 @@ func marshal(value any) []byte {
 func (t *Transfer) appendJSON(to []byte) []byte {
 	o := object(append(to, '{')).text("stage", string(t.Stage), required).text("reason", string(t.Reason), optional)
 	o = strconv.AppendBool(o.text("explanation", t.Explanation, required).key("final"), t.Final)
-	o = rare(o, "late", t.IsLate).time("expected_at", t.ExpectedAt).text("direction", string(t.Direction), required).text("id", t.ID, optional)
+	o = rare(o, "late", t.IsLate).time("expected_at", t.ExpectedAt).text("route", t.Route, optional)
+	o = o.text("direction", string(t.Direction), required).text("id", t.ID, optional)
 	o = rare(o, "version1", t.IsVersion1).text("kind", t.Kind, optional).hex("sender", t.Sender[:], optional).hex("recipient", t.Recipient[:], optional)
 	if t.Amount != 0 {
 		o = o.text("amount", t.Amount.String(), required)
@@ -119,7 +121,7 @@ func (e Event) appendJSON(to []byte) []byte {
 	if e.Transfer == nil {
 		return append(to, marshal(e)...)
 	}
-	o := object(append(to, '{')).text("id", e.ID, required).text("type", e.Type, required).text("ledger", e.Ledger, required)
-	o = o.number("block", e.Block, required).hex("block_hash", e.BlockHash[:], optional)
+	o := object(append(to, '{')).text("id", e.ID, required).text("type", e.Type, required).text("route", e.Route, required)
+	o = o.text("ledger", e.Ledger, required).text("ledger_name", e.LedgerName, required).number("block", e.Block, required).hex("block_hash", e.BlockHash[:], optional)
 	return append(e.Transfer.appendJSON(o.key("transfer")), '}')
 }

@@ -87,7 +87,7 @@ func (s *server) export(
 			return behindError(behind)
 		}
 		for _, t := range page.Transfers {
-			_ = rows.Write(exportRow(t, tips))
+			_ = rows.Write(s.exportRow(t, tips))
 		}
 		rows.Flush()
 		return s.checkReach(tips, least)
@@ -96,7 +96,7 @@ func (s *server) export(
 		return nil, err
 	}
 	if sought != "" && len(page.Transfers) == 0 {
-		return nil, s.notFound(TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}, lacksVersion1: page.LacksVersion1}, sought)
+		return nil, s.notFound(ctx, TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}, lacksVersion1: page.LacksVersion1}, sought)
 	}
 	return &huma.StreamResponse{Body: httpapi.Download("transfers.csv", csvType, s.log, func(ctx context.Context, file io.Writer) error {
 		for {
@@ -115,10 +115,10 @@ var exportColumns = []string{
 	"source_tx", "delivered_at", "destination_tx", "refunded_at", "refund_tx", "owed", "struck", "paid_out", "version1", "as_of_ashgrove", "as_of_brindle",
 }
 
-func exportRow(t *index.Transfer, tips index.Tips) []string {
+func (s *server) exportRow(t *index.Transfer, tips index.Tips) []string {
 	var id, ref, number, paidOut, refundedAt, refundTx string
 	if t.ID.Number != 0 {
-		id = t.ID.String()
+		id = t.ID.On(s.route).String()
 	}
 	if t.Ref != (common.Hash{}) {
 		ref = t.Ref.Hex()

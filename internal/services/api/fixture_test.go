@@ -115,24 +115,36 @@ func eachDatabase(t *testing.T, test func(*testing.T, *replica)) {
 	})
 }
 
-func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *replica {
+func testConfig(t testing.TB, adjust ...func(*Config)) Config {
 	config := DefaultConfig()
 	config.Limits.Rate, config.Limits.NodeRate, config.DataDir = 1e6, 1e6, t.TempDir()
 	config.Ashgrove.MaxHeadAge.Duration, config.Brindle.MaxHeadAge.Duration = time.Hour, time.Hour
 	for _, change := range adjust {
 		change(&config)
 	}
-	store, err := index.Open(t.Context(), config.indexLocation(), world.Deployment)
+	return config
+}
+
+func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *replica {
+	route := protocol.OnlyRoute(world.Deployment)
+	r := newRouteReplica(t, world, testConfig(t, adjust...), route, newRouteSet(protocol.Network{route}))
+	r.serve()
+	return r
+}
+
+// newRouteReplica adds a route to a replica, which takes no requests until serve.
+func newRouteReplica(t testing.TB, world *audittest.World, config Config, route protocol.Route, routes *routeSet) *replica {
+	store, err := index.Open(t.Context(), config.indexLocation(route), route)
 	world.Must(err)
 	t.Cleanup(store.Close)
 
 	r := &replica{World: world, t: t, nodes: [2]*node{{Node: world.Ashgrove}, {Node: world.Brindle}}}
-	r.server = newServer(config, world.Deployment, store, r.quorums(), slog.New(slog.DiscardHandler))
+	r.server = routes.newServer(config, route, store, r.quorums(), slog.New(slog.DiscardHandler))
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
-	r.blockWait = 100 * time.Millisecond  // No block comes unless a test makes it.
-	r.nodeWait = time.Minute              // A busy machine must not pass for nodes that hang.
-	for side, ledger := range r.ledgers { // Most tests want a forgery indexed at once.
+	r.blockWait = 100 * time.Millisecond                   // No block comes unless a test makes it.
+	r.nodeWait, r.neighbourWait = time.Minute, time.Minute // A busy machine must not pass for nodes that hang.
+	for side, ledger := range r.ledgers {                  // Most tests want a forgery indexed at once.
 		r.usualHold[side], ledger.holdFor = ledger.holdFor, 0
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -140,12 +152,16 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	fanning.Go(func() { r.fanOutEvents(ctx) })
 	r.stopFanOut = func() { cancel(); fanning.Wait() }
 	t.Cleanup(r.stopFanOut)
-	r.handler = r.server.handler(prometheus.NewRegistry())
-	listener := httptest.NewServer(r.handler)
-	t.Cleanup(listener.Close)
-	r.url = listener.URL
+	r.mount(prometheus.NewRegistry())
 	r.announce()
 	return r
+}
+
+func (r *replica) serve() {
+	r.handler = r.routes.handler()
+	listener := httptest.NewServer(r.handler)
+	r.t.Cleanup(listener.Close)
+	r.url = listener.URL
 }
 
 func defaultAges(c *Config) {

@@ -15,8 +15,9 @@ import (
 const (
 	keptPages = 512
 	// lookUpReaders leaves a connection each to the two indexers, the tallies, the health's measurement, the fan-out, the streams,
-	// the webhooks and the exports.
-	lookUpReaders = index.ReadConnections - 8
+	// the webhooks and the exports, and some to the other routes.
+	lookUpReaders    = index.ReadConnections - 8 - neighbourReaders
+	neighbourReaders = 4
 	// reportReaders is how many of the look-ups may be statements or searches, which can take a thousand times as long as the rest.
 	reportReaders = 2
 )

@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"strconv"
+	"time"
 
 	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -18,7 +20,10 @@ type presenter struct {
 func (s *server) newPresenter(tips index.Tips) *presenter { return &presenter{server: s, blocks: tips} }
 
 func (p *presenter) event(c index.Change) Event {
-	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
+	event := Event{ID: c.ID, Type: string(c.Kind), Route: p.route.Name, Ledger: c.Side.String(), LedgerName: p.route.Ledger(c.Side), Block: c.Block, BlockHash: c.BlockHash}
+	if !p.route.IsFirst { // Routes share the home ledger's blocks and transactions.
+		event.ID = p.route.Name + "-" + c.ID
+	}
 	if c.Transfer != nil {
 		event.Transfer = new(p.present(c.Transfer))
 	} else {
@@ -45,21 +50,25 @@ func (p *presenter) present(t *index.Transfer) Transfer {
 
 func (s *server) render(t *index.Transfer) Transfer {
 	shown := Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Direction: t.Direction,
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: s.route.Name, Direction: t.Direction,
 		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
 		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
-		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
+		Source: s.renderTx(t.Direction.Source(), t.Source, t.SentAt),
 	}
 	if t.ID.Number != 0 {
-		shown.ID = t.ID.String()
+		shown.ID = t.ID.On(s.route).String()
 	}
 	if to := t.Destination; to != nil {
-		shown.Destination = &Tx{t.Direction.Destination().String(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
+		shown.Destination = new(s.renderTx(t.Direction.Destination(), *to, t.DeliveredAt))
 	}
 	if t.Back != nil {
 		shown.Refund = new(s.render(t.Back))
 	}
 	return shown
+}
+
+func (s *server) renderTx(side protocol.Side, tx transfer.Tx, at time.Time) Tx {
+	return Tx{side.String(), s.route.Ledger(side), tx.Hash, tx.Block, at, tx.Confirmations}
 }
 
 func weiOf(gwei *uint64) string {

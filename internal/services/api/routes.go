@@ -2,188 +2,188 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/plumbing/httpapi"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
-// Since holds the parameter of every request. It is exported because huma ignores unexported embedded fields.
-type Since struct {
-	MinBlock string `query:"min_block" maxLength:"200" example:"ashgrove:123,brindle:456" doc:"The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503."`
+// neighbourWait is the longest that an answer waits for another route's index.
+const neighbourWait = 100 * time.Millisecond
+
+// routeSet is the routes of a replica's network. Each that it serves has a server of its own, which shares nothing with the others.
+type routeSet struct {
+	network protocol.Network
+	// servers is by name, and unopened says why a route that should have one has none. Neither changes once requests are taken.
+	servers  map[string]*server
+	unopened map[string]error
 }
 
-// request is any type that embeds Since.
-type request interface {
-	least() (transfer.MinBlock, error)
+func newRouteSet(network protocol.Network) *routeSet {
+	return &routeSet{network, map[string]*server{}, map[string]error{}}
 }
 
-// Paging holds the parameters of every list.
-type Paging struct {
-	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"25"`
-	Cursor string `query:"cursor" maxLength:"100" doc:"The next of the page before."`
-}
-
-type transactionRequest struct {
-	Hash string `path:"hash" pattern:"^0x[0-9a-fA-F]{64}$" doc:"The transaction that sent or delivered the transfers, or paid their debt, on either ledger."`
-	Paging
-	Since
-}
-
-type transferRequest struct {
-	Direction protocol.Direction `path:"direction" enum:"deposits,payouts"`
-	Lane      int                `path:"lane" minimum:"0" maximum:"2"`
-	Number    int64              `path:"number" minimum:"1"`
-	Since
-}
-
-// Label holds the parameters that name a reference.
-type Label struct {
-	Ref    string `query:"ref" maxLength:"256" doc:"The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for."`
-	Number string `query:"number" pattern:"^[0-9]{1,15}$" example:"17" doc:"A numbered reference, in place of ref."`
-	Series string `query:"series" maxLength:"38" example:"payroll" doc:"The series of number. Without it, that is the series named default."`
-}
-
-type referenceRequest struct {
-	Direction protocol.Direction `query:"direction" enum:"deposits,payouts" required:"true"`
-	Sender    string             `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$" required:"true"`
-	Label
-	Since
-}
-
-// Selection holds the parameters that select transfers.
-type Selection struct {
-	Address   string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Sent or received by this account."`
-	Sender    string `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$"`
-	Recipient string `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
-	Label
-	From      string             `query:"from" maxLength:"40" example:"2027-01-31" doc:"Sent at this time or later. It is in RFC 3339's form, or is a date, which stands for its first second in UTC."`
-	To        string             `query:"to" maxLength:"40" example:"2027-02-01T09:00:00Z" doc:"Sent before this time."`
-	Direction protocol.Direction `query:"direction" enum:"deposits,payouts"`
-	Stage     string             `query:"stage" maxLength:"200" example:"refunded,owed" doc:"In one of these stages, joined by commas. No list has pending or failed transactions."`
-	IsLate    bool               `query:"late" doc:"If true, only the transfers that are late."`
-}
-
-type listRequest struct {
-	Selection
-	Paging
-	Since
-}
-
-type exportRequest struct {
-	Selection
-	Since
-}
-
-type transactionExportRequest struct {
-	Hash string `path:"hash" pattern:"^0x[0-9a-fA-F]{64}$"`
-	Since
-}
-
-type statementRequest struct {
-	Address string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" required:"true"`
-	From    string `query:"from" maxLength:"40" required:"true" example:"2027-01-31" doc:"The period's first second. It is in RFC 3339's form, or is a date, which stands for its first second in UTC."`
-	To      string `query:"to" maxLength:"40" required:"true" example:"2027-02-01" doc:"The first second after the period."`
-	Since
-}
-
-type quoteRequest struct {
-	Direction protocol.Direction `query:"direction" enum:"deposits,payouts" required:"true"`
-	Amount    string             `query:"amount" pattern:"^[0-9]{1,12}(\\.[0-9]{1,6})?$" required:"true" example:"12.50" doc:"In dollars."`
-	Recipient string             `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
-	Lifetime  uint32             `query:"lifetime" minimum:"900" doc:"The seconds after which the deposit would be refunded. The default is an hour, and over 26 hours counts as 26."`
-	Since
-}
-
-type streamRequest struct {
-	Address     string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Only transfers sent or received by this account."`
-	After       string `query:"after" maxLength:"400" doc:"The id of the last message received, from any replica. Without it the stream starts now."`
-	LastEventID string `header:"Last-Event-ID" maxLength:"400" doc:"The same, as a browser sends it. It overrides after."`
-	Since
-}
-
-const problemJSON = "application/problem+json"
-
-// register adds every operation to mux.
-func (s *server) register(mux *http.ServeMux) huma.API {
-	api := httpapi.New(mux, "Trestle", "Where a transfer across the Trestle bridge is, and why. Amounts are exact decimals of dollars.")
-
-	get(s, api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction,
-		http.StatusNotFound, http.StatusGone)
-	get(s, api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound, http.StatusGone)
-	get(s, api, "listTransfers", "/v1/transfers", "Transfers, newest first. A page that has a next can be short or empty", s.list, http.StatusGone)
-	get(s, api, "getStatement", "/v1/statement", "What an account sent and received in a period, with its balances", s.statement, http.StatusGone)
-	get(s, api, "getReference", "/v1/references", "Whether a sender has paid or cancelled a reference", s.reference)
-	get(s, api, "getInstantPayments", "/v1/instant-payments", "Which of a sender's texts have paid on Brindle, in place of a deposit", s.instantPayments)
-	get(s, api, "getDeadEnds", "/v1/dead-ends", "Which of some recipients could never spend what they got", s.deadEnds)
-	get(s, api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
-	get(s, api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
-	get(s, api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))
-	get(s, api, "getLatency", "/v1/latency", "The time from finality to delivery, minute by minute", fromTips(s, s.latency))
-	get(s, api, "getCaps", "/v1/caps", "What is left under the caps", fromTips(s, s.caps))
-	get(s, api, "getSigners", "/v1/signers", "Each signer's state and lag", s.signers)
-	get(s, api, "getGovernance", "/v1/governance", "Who holds each role, and every change that is waiting for the timelock", s.governance)
-	get(s, api, "getDeployment", "/v1/deployment", "Where the contracts are", fromTips(s, s.deployment))
-
-	huma.Register(api, exportOperation(api, "exportTransfers", "/v1/transfers.csv", "Every page of listTransfers, as CSV"), s.exportList)
-	huma.Register(api, exportOperation(api, "exportTransaction", "/v1/transactions/{hash}/transfers.csv", "Every page of getTransaction, as CSV", http.StatusNotFound),
-		s.exportTransaction)
-	huma.Register(api, streamOperation[Event](api, "streamEvents", "/v1/events",
-		"Every change, as server-sent events whose data is an Event", http.StatusGone), s.events)
-	huma.Register(api, streamOperation[TransferPage](api, "watchTransaction", "/v1/transactions/{hash}/events",
-		"The answer of getTransaction, as a server-sent event now and whenever it changes", http.StatusNotFound), s.watch)
-	httpapi.DescribeWebhook[Delivery](api)
-	return api
-}
-
-func operation(api huma.API, id, path, summary string, failures ...int) huma.Operation {
-	op := huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: map[string]*huma.Response{}}
-	for _, status := range append(failures, http.StatusTooManyRequests, http.StatusServiceUnavailable) {
-		if status != http.StatusNotFound {
-			op.Errors = append(op.Errors, status)
-			continue
-		}
-		op.Responses["404"] = &huma.Response{
-			Description: "There is none up to the blocks in as_of.",
-			Content:     map[string]*huma.MediaType{problemJSON: {Schema: httpapi.SchemaOf[NotFound](api)}},
+// served lists the servers in the network's order.
+func (rs *routeSet) served() (servers []*server) {
+	for _, route := range rs.network {
+		if s := rs.servers[route.Name]; s != nil {
+			servers = append(servers, s)
 		}
 	}
-	return op
+	return servers
 }
 
-func get[Request request, Body any](
-	s *server, api huma.API, id, path, summary string, answer func(context.Context, *Request) (Body, error), failures ...int,
-) {
-	huma.Register(api, operation(api, id, path, summary, failures...), func(ctx context.Context, request *Request) (*httpapi.Reply[Body], error) {
-		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-		defer cancel()
-		if err := s.catchUpTo(ctx, *request); err != nil {
-			return nil, err
+// find returns the server of a route, or the problem of a request for it. No name means the first.
+func (rs *routeSet) find(name string) (*server, huma.StatusError) {
+	route, err := rs.network.Route(name)
+	switch {
+	case err != nil:
+		return nil, huma.Error422UnprocessableEntity("The route is wrong: " + err.Error() + ".")
+	case rs.unopened[route.Name] != nil:
+		return nil, huma.Error503ServiceUnavailable(fmt.Sprintf("This replica cannot open its index of the route %s. Ask another.", route.Name))
+	case rs.servers[route.Name] == nil:
+		return nil, huma.Error503ServiceUnavailable(fmt.Sprintf("This replica does not serve the route %s. Ask another.", route.Name))
+	}
+	return rs.servers[route.Name], nil
+}
+
+// handler serves the public port. It passes each request to the server of its route.
+func (rs *routeSet) handler() http.Handler {
+	door := rs.served()[0] // Its limits cover the requests that are no route's.
+	pass := func(w http.ResponseWriter, r *http.Request, name, path string) {
+		s, problem := rs.find(name)
+		if problem != nil {
+			door.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeProblem(w, problem) })).ServeHTTP(w, r)
+			return
 		}
-		body, err := answer(ctx, request)
-		return &httpapi.Reply[Body]{Body: body}, err
+		if path != r.URL.Path {
+			r = r.Clone(r.Context())
+			r.URL.Path, r.URL.RawPath = path, ""
+		}
+		s.public.ServeHTTP(w, r)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { pass(w, r, "", r.URL.Path) })
+	mux.HandleFunc("/routes/{route}/{rest...}", func(w http.ResponseWriter, r *http.Request) {
+		pass(w, r, r.PathValue("route"), "/"+r.PathValue("rest"))
+	})
+	mux.Handle("/v1/routes", door.public)
+	mux.Handle("/openapi.json", door.public)
+	for _, prefix := range []string{"", "/routes/{under}"} {
+		mux.HandleFunc(prefix+"/v1/transfers/{route}/{direction}/{lane}/{number}", func(w http.ResponseWriter, r *http.Request) {
+			pass(w, r, r.PathValue("route"), strings.Join([]string{"/v1/transfers", r.PathValue("direction"), r.PathValue("lane"), r.PathValue("number")}, "/"))
+		})
+	}
+	byHash := door.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s, unchecked := rs.locate(r.Context(), common.HexToHash(r.PathValue("hash")))
+		if r = r.WithContext(context.WithValue(r.Context(), uncheckedKey{}, unchecked)); s == door {
+			door.operations.ServeHTTP(w, r)
+		} else {
+			s.public.ServeHTTP(w, r)
+		}
+	}))
+	if len(rs.network) > 1 {
+		mux.Handle("/v1/transactions/{hash}", byHash)
+		mux.Handle("/v1/transactions/{hash}/{form}", byHash)
+	}
+	return mux
+}
+
+// uncheckedKey is the context key of the routes that could not be searched for a request's transaction.
+type uncheckedKey struct{}
+
+func uncheckedIn(ctx context.Context) []string {
+	names, _ := ctx.Value(uncheckedKey{}).([]string)
+	return names
+}
+
+// locate returns the first server whose index has a transaction. Failing that it returns the first of all, and the other routes
+// that may have the transaction all the same.
+func (rs *routeSet) locate(ctx context.Context, tx common.Hash) (_ *server, unchecked []string) {
+	servers := rs.served()
+	first := servers[0]
+	if has, _ := first.has(ctx, tx); has {
+		return first, nil
+	}
+	has, isChecked := make([]bool, len(servers)), make([]bool, len(servers))
+	isChecked[0] = true // It answers for itself.
+	var asking sync.WaitGroup
+	for i, s := range servers[1:] {
+		asking.Go(func() {
+			found, err := s.has(ctx, tx)
+			has[i+1], isChecked[i+1] = found, err == nil && s.behind() == nil
+		})
+	}
+	asking.Wait()
+	if i := slices.Index(has, true); i > 0 {
+		return servers[i], nil
+	}
+	return first, slices.DeleteFunc(rs.network.Names(), func(name string) bool {
+		i := slices.Index(servers, rs.servers[name])
+		return i >= 0 && isChecked[i]
 	})
 }
 
-// fromTips adapts an operation that takes no parameters and needs only the newest indexed blocks.
-func fromTips[Body any](s *server, answer func(index.Tips) Body) func(context.Context, *Since) (Body, error) {
-	return func(context.Context, *Since) (body Body, err error) {
-		tips, err := s.tips()
-		if err != nil {
-			return body, err
-		}
-		return answer(tips), nil
-	}
+func (s *server) has(ctx context.Context, tx common.Hash) (has bool, err error) {
+	err = s.readBriefly(ctx, func(snapshot *index.Snapshot) (err error) {
+		has, err = snapshot.HasTx(tx)
+		return err
+	})
+	return has, err
 }
 
-func streamOperation[Data any](api huma.API, id, path, summary string, failures ...int) huma.Operation {
-	op := operation(api, id, path, summary, failures...)
-	op.Responses["200"] = &huma.Response{
-		Description: "The schema is that of each message's data.", Content: map[string]*huma.MediaType{eventStream: {Schema: httpapi.SchemaOf[Data](api)}},
+// readBriefly is read for another route's sake. It gives up unless it can begin within neighbourWait.
+func (s *server) readBriefly(ctx context.Context, look func(*index.Snapshot) error) error {
+	waiting, cancel := context.WithTimeout(ctx, s.neighbourWait)
+	defer cancel()
+	if s.neighbourReads.take(waiting) != nil {
+		return behindError(errBusy)
 	}
-	return op
+	defer func() { <-s.neighbourReads }()
+	return s.read(ctx, look)
+}
+
+// Routes lists the routes of a network.
+type Routes struct {
+	Home   string  `json:"home" example:"ethereum" doc:"The name of the ledger on which the dollars are locked."`
+	Routes []Route `json:"routes" nullable:"false" doc:"In the network's order. The first is meant wherever no route is named."`
+}
+
+// Route is one bridge from the home ledger.
+type Route struct {
+	Name     string    `json:"name" example:"cedar" doc:"That of its destination ledger."`
+	Path     string    `json:"path" example:"/routes/cedar" doc:"Every operation is served for this route under it."`
+	Served   bool      `json:"served" doc:"This replica serves it."`
+	Behind   bool      `json:"behind" doc:"This replica cannot answer for it now."`
+	Health   *Health   `json:"health,omitempty" doc:"As in its getStatus. Absent unless it is served."`
+	Ashgrove Contracts `json:"ashgrove" doc:"Its contracts on the home ledger."`
+	Brindle  Contracts `json:"brindle" doc:"Its contracts on its destination."`
+}
+
+// Contracts is what a route's deployment file says of one ledger.
+type Contracts struct {
+	protocol.End
+	RPC []string `json:"rpc,omitempty" nullable:"false" doc:"Public nodes that a wallet may use."`
+}
+
+func (s *server) listRoutes() Routes {
+	list := Routes{Home: s.route.Home}
+	for _, route := range s.routes.network {
+		shown := Route{Name: route.Name, Path: route.Prefix(), Behind: true, Ashgrove: Contracts{route.Ashgrove, s.config.Ashgrove.PublicURLs}, Brindle: Contracts{End: route.Brindle}}
+		shown.Ashgrove.Name, shown.Brindle.Name = route.Deployment.Name(protocol.Ashgrove), route.Deployment.Name(protocol.Brindle)
+		if own := s.routes.servers[route.Name]; own != nil {
+			shown.Served, shown.Behind, shown.Brindle.RPC = true, own.behind() != nil, own.config.Brindle.PublicURLs
+			shown.Health = new(worse(own.conditions(protocol.Deposits).health(), own.conditions(protocol.Payouts).health()))
+		}
+		list.Routes = append(list.Routes, shown)
+	}
+	return list
 }

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,7 @@ import (
 const (
 	retryEvery         = 500 * time.Millisecond
 	pollFeedsEvery     = 500 * time.Millisecond
+	pollIdleFeedsEvery = 3 * time.Second
 	refreshBloomsEvery = time.Second
 	restoreEvery       = 15 * time.Second
 	tallyEvery         = 2 * time.Second
@@ -30,37 +33,62 @@ const (
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	daemon.TuneCollector(gcPercent, math.MaxInt64) // Clients and streams decide how large the heap is, so they could fill any limit.
-	deployment, err := configfile.LoadDeployment(config.Deployment)
+	network, err := configfile.LoadNetwork(config.Deployment)
 	if err != nil {
 		return err
 	}
-	store, err := index.Open(ctx, config.indexLocation(), deployment)
+	served, err := config.Served(network)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
+	stores, failures := make([]*index.Store, len(served)), make([]error, len(served))
+	var opening sync.WaitGroup
+	for i, one := range served {
+		opening.Go(func() { stores[i], failures[i] = index.Open(ctx, config.indexLocation(one.Route), one.Route) })
+	}
+	opening.Wait()
+	if !slices.Contains(failures, nil) {
+		return failures[0]
+	}
 
-	svc := daemon.New("api", config.Ops)
-	svc.Deployment = deployment
-	var nodes [2]*ethrpc.Quorum
-	wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
-	for _, side := range protocol.Sides {
-		nodes[side] = svc.DialQuorum(side, wakes[side].Poke, config.ledger(side).URLs...)
-		defer nodes[side].Close()
+	svc, routes := daemon.New("api", config.Ops), newRouteSet(network)
+	for i, one := range served {
+		route := svc.Route(one.Route)
+		if failures[i] != nil {
+			route.Log.Error("the route is not served until its index is mended and the replica restarted", "error", failures[i])
+			routes.unopened[route.Name], route.Ready = failures[i], func() error { return failures[i] }
+			continue
+		}
+		defer stores[i].Close()
+		own := config.of(one, served)
+		var nodes [2]*ethrpc.Quorum
+		wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
+		for _, side := range protocol.Sides {
+			nodes[side] = route.DialQuorum(side, wakes[side].Poke, own.ledger(side).URLs...)
+			defer nodes[side].Close()
+		}
+		if err := routes.newServer(own, one.Route, stores[i], nodes, route.Log).addTasks(route, wakes); err != nil {
+			return err
+		}
+		svc.AllowConnections(config.Limits.Streams)
 	}
-	s := newServer(config, deployment, store, nodes, svc.Log)
-	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {
+	svc.Serve(config.Listen, config.TLS, routes.handler())
+	return svc.Run(ctx, nil)
+}
+
+func (s *server) addTasks(route *daemon.Route, wakes [2]service.Wake) (err error) {
+	if s.feeds, err = feed.NewReader(s.config.SignersCA); err != nil {
 		return err
 	}
 	for side, ledger := range s.ledgers {
-		svc.Loop(svc.Log.With("ledger", ledger.side.String()), wakes[side], retryEvery, ledger.follow)
+		route.Loop(s.log.With("ledger", ledger.side.String()), wakes[side], retryEvery, ledger.follow)
 	}
-	if store.LacksVersion1() {
-		svc.Log.Info("the database lacks transfers of the bridge that was taken over, so they are read from its logs")
+	if s.store.LacksVersion1() {
+		s.log.Info("the database lacks transfers of the bridge that was taken over, so they are read from its logs")
 	}
-	svc.Loop(svc.Log, service.NewWake(), restoreEvery, s.restoreVersion1)
+	route.Loop(s.log, service.NewWake(), restoreEvery, s.restoreVersion1)
 	every := func(interval time.Duration, task func(context.Context)) {
-		svc.Go(func(ctx context.Context) {
+		route.Go(func(ctx context.Context) {
 			for service.Sleep(ctx, interval) {
 				task(ctx)
 			}
@@ -68,35 +96,41 @@ func Run(ctx context.Context, config Config) error {
 	}
 	every(measureEvery, s.measure)
 	every(tallyEvery, s.tally)
-	every(refreshBloomsEvery, func(ctx context.Context) { _ = store.RefreshBlooms(ctx) }) // The indexers report a database that fails.
+	every(refreshBloomsEvery, func(ctx context.Context) { _ = s.store.RefreshBlooms(ctx) }) // The indexers report a database that fails.
 	for _, side := range protocol.Sides {
 		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
 	}
 	for _, direction := range protocol.Directions {
-		for signer := range config.Signers {
-			every(pollFeedsEvery, func(ctx context.Context) { s.pollFeed(ctx, direction, signer) })
+		for signer := range s.config.Signers {
+			var polledAt time.Time
+			every(pollFeedsEvery, func(ctx context.Context) {
+				if s.hasWaiting(direction) || time.Since(polledAt) >= pollIdleFeedsEvery {
+					polledAt = time.Now()
+					s.pollFeed(ctx, direction, signer)
+				}
+			})
 		}
 	}
-	for _, hook := range config.Webhooks {
-		source, err := s.newWebhookSource(hook, svc.Metrics)
+	for _, hook := range s.config.Webhooks {
+		source, err := s.newWebhookSource(hook, route.Metrics)
 		if err != nil {
 			return err
 		}
-		svc.Go(func(ctx context.Context) { source.sender.Run(ctx, source) })
-		svc.Go(func(ctx context.Context) { source.sender.WatchLag(ctx, source.lag) })
+		route.Go(func(ctx context.Context) { source.sender.Run(ctx, source) })
+		route.Go(func(ctx context.Context) { source.sender.WatchLag(ctx, source.lag) })
 	}
-	if retention := config.Retention.Duration; retention > 0 {
+	if retention := s.config.Retention.Duration; retention > 0 {
 		every(pruneEvery(retention), func(ctx context.Context) {
 			if err := s.prune(ctx); err != nil && ctx.Err() == nil {
-				svc.Log.Warn("cannot prune the index; will retry", "error", err)
+				s.log.Warn("cannot prune the index; will retry", "error", err)
 			}
 		})
 	}
-	svc.Go(s.fanOutEvents)
-	svc.AllowConnections(config.Limits.Streams)
-	svc.Serve(config.Listen, config.TLS, s.handler(svc.Metrics))
-	s.registerGauges(svc.Metrics)
-	return svc.Run(ctx, s.behind)
+	route.Go(s.fanOutEvents)
+	s.mount(route.Metrics)
+	s.registerGauges(route.Metrics)
+	route.Ready = s.behind
+	return nil
 }
 
 func (s *server) registerGauges(registry prometheus.Registerer) {

@@ -26,16 +26,20 @@ import (
 // answerTimeout is the deadline of every request except a stream.
 const answerTimeout = 8 * time.Second
 
-// server is one replica.
+// server is one route of a replica.
 type server struct {
+	routes    *routeSet
+	route     protocol.Route
 	feeds     feed.Reader
-	config    Config
+	config    Config // with the route's table as Brindle, and its feeds as Signers
 	contracts protocol.Deployment
 	store     *index.Store
 	log       *slog.Logger
 	now       func() time.Time
 	// These are the constants of the same names, except in tests.
-	blockWait, nodeWait time.Duration
+	blockWait, nodeWait, neighbourWait time.Duration
+	// public is operations with its guard, and the web app.
+	public, operations http.Handler
 
 	ledgers   [2]*indexedLedger
 	tallies   [2]*signatureTally // by source
@@ -50,17 +54,22 @@ type server struct {
 	webhooks  []*webhookSource
 	fanOut    fanOut
 
-	lookUpReads, streamReads, webhookReads, exportReads, reportReads turn
+	lookUpReads, streamReads, webhookReads, exportReads, reportReads, neighbourReads turn
 }
 
-func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
-	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
+func (rs *routeSet) newServer(config Config, route protocol.Route, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
+	deployment := route.Deployment
+	s := &server{
+		routes: rs, route: route, config: config, contracts: deployment, store: store, log: log, now: time.Now,
+		blockWait: blockWait, nodeWait: nodeWait, neighbourWait: neighbourWait, limiter: newLimiter(config.Limits),
+	}
+	rs.servers[route.Name] = s
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The sizes are positive.
 	s.ancestors, _ = lru.New[ancestor, ethrpc.Header](keptAncestors)
 	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
-	s.exportReads, s.reportReads = newTurn(), make(turn, reportReaders)
+	s.exportReads, s.reportReads, s.neighbourReads = newTurn(), make(turn, reportReaders), make(turn, neighbourReaders)
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),
@@ -81,8 +90,8 @@ func (s *server) restoreVersion1(ctx context.Context) error {
 	return s.store.RestoreVersion1(ctx, [2]*ethrpc.Quorum{s.ledgers[protocol.Ashgrove].nodes, s.ledgers[protocol.Brindle].nodes})
 }
 
-// handler serves the public port.
-func (s *server) handler(registry prometheus.Registerer) http.Handler {
+// mount makes the route's handlers.
+func (s *server) mount(registry prometheus.Registerer) {
 	operations := http.NewServeMux()
 	s.register(operations)
 	operations.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
@@ -91,6 +100,7 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 	took := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "trestle_api_request_seconds", Help: "The time to answer, or the life of a stream.",
 	}, []string{"code"})
+	s.operations = promhttp.InstrumentHandlerDuration(took, operations)
 	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
 
 	mux := http.NewServeMux()
@@ -100,7 +110,7 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 			mux.Handle(method+" "+path, guarded)
 		}
 	}
-	return mux
+	s.public = mux
 }
 
 func (s *server) webEnd(side protocol.Side) web.End {

@@ -56,6 +56,12 @@ func newSignatureTally(route protocol.Leg, feeds int) *signatureTally {
 	return t
 }
 
+// hasWaiting reports whether a direction has undelivered entries, or the index cannot tell yet.
+func (s *server) hasWaiting(direction protocol.Direction) bool {
+	tips, err := s.store.Tips()
+	return err != nil || tips.Status(direction).Source.Sent() != tips.Status(direction).Destination.Consumed()
+}
+
 func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i int) {
 	tips, err := s.store.Tips()
 	if err != nil {

@@ -14,7 +14,6 @@ import (
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
-	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -119,7 +118,7 @@ func behindBeside(t *testing.T, odd, sound manner) (found error) {
 		start := time.Now()
 		honest := pacedNode{world.Brindle, sound, blocks, start}
 		nodes := [2]*ethrpc.Quorum{ethrpc.NewQuorum(r.nodes[0]), ethrpc.NewQuorum(pacedNode{world.Brindle, odd, blocks, start}, honest, honest)}
-		s := newServer(r.config, audittest.Deployment, r.store, nodes, r.log)
+		s := newRouteSet(nil).newServer(r.config, r.route, r.store, nodes, r.log)
 		s.now = func() time.Time { return time.Unix(int64(blocks[0].Time), 0).Add(time.Since(start)) }
 		ledger := s.ledgers[protocol.Brindle]
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

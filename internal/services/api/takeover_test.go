@@ -245,7 +245,7 @@ func TestADatabaseOfVersion1OpensOnlyForItsTakeover(t *testing.T) {
 		location, other := o.restore("drained", fresh()), o.Deployment
 		other.Brindle.Version1[0]++
 		for _, file := range []protocol.Deployment{audittest.Deployment, other} {
-			if _, err := index.Open(t.Context(), location, file); !errors.Is(err, index.ErrForeign) {
+			if _, err := index.Open(t.Context(), location, protocol.OnlyRoute(file)); !errors.Is(err, index.ErrForeign) {
 				t.Errorf("another bridge's file gives %v", err)
 			}
 		}

@@ -44,7 +44,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
 		return page, false, s.beyondRetention()
 	case kept.Succeeded && kept.holdsAt(page.tips[kept.side], s.store.History(kept.side)):
-		return page, false, s.noTransfer(page, tx, kept.side, kept.Block)
+		return page, false, s.noTransfer(ctx, page, tx, kept.side, kept.Block)
 	case cause != nil:
 		doubt := "the transaction is pending or has failed"
 		if !page.PrunedBefore.IsZero() {
@@ -53,9 +53,11 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether " + doubt +
 			": " + cause.Error() + ". Ask another, or ask again."))
 	default:
-		return page, false, s.notFound(page, "transfer under transaction "+tx.Hex())
+		return page, false, s.notFound(ctx, page, "transfer under transaction "+tx.Hex())
 	}
-	return TransferPage{Transfers: []Transfer{s.render(unlogged)}, AsOf: page.AsOf}, false, nil
+	shown := s.render(unlogged)
+	shown.Route = "" // A transaction of the home ledger may be for any.
+	return TransferPage{Transfers: []Transfer{shown}, AsOf: page.AsOf}, false, nil
 }
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
@@ -71,7 +73,7 @@ func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTra
 	case err != nil:
 		return OneTransfer{}, err
 	case len(page.Transfers) == 0:
-		return OneTransfer{}, s.notFound(page, "transfer "+id.String())
+		return OneTransfer{}, s.notFound(ctx, page, "transfer "+id.On(s.route).String())
 	}
 	return OneTransfer{page.Transfers[0], page.AsOf}, nil
 }

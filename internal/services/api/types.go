@@ -22,6 +22,8 @@ type AsOf struct {
 // NotFound is the problem that says that there is no such transfer up to some blocks.
 type NotFound struct {
 	huma.ErrorModel
+	Route        string    `json:"route" doc:"The route of which this is said."`
+	Unchecked    []string  `json:"unchecked_routes,omitempty" nullable:"false" doc:"If a transaction was sought on every route, those of which this replica cannot tell."`
 	AsOf         AsOf      `json:"as_of"`
 	PrunedBefore time.Time `json:"pruned_before,omitzero" doc:"If present, the replica no longer has the transfers that ended before this time, and says nothing of them."`
 	Ran          *Ran      `json:"ran,omitempty" doc:"If present, the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction."`
@@ -37,6 +39,7 @@ type Ran struct {
 // Tx is a transaction at one end of a transfer.
 type Tx struct {
 	Ledger        string            `json:"ledger" enum:"ashgrove,brindle"`
+	LedgerName    string            `json:"ledger_name" example:"cedar" doc:"That ledger's name in the network."`
 	Hash          common.Hash       `json:"hash"`
 	Block         uint64            `json:"block,omitempty" doc:"Absent if the transfer is pending or reorged."`
 	Time          time.Time         `json:"time,omitzero" doc:"The block's timestamp."`
@@ -52,8 +55,9 @@ type Transfer struct {
 	IsLate      bool            `json:"late,omitempty" doc:"It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered."`
 	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
+	Route      string             `json:"route,omitempty" example:"cedar" doc:"Absent for a transaction that is pending or has failed, and is known only to the nodes."`
 	Direction  protocol.Direction `json:"direction" enum:"deposits,payouts"`
-	ID         string             `json:"id,omitempty" example:"deposits/0/17" doc:"Direction, lane and number. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed."`
+	ID         string             `json:"id,omitempty" example:"deposits/0/17" doc:"Direction, lane and number, after the route unless that is the first. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed."`
 	IsVersion1 bool               `json:"version1,omitempty" doc:"It was sent over the bridge that this one took over. This bridge gives its id to another transfer."`
 	Kind       string             `json:"kind,omitempty" enum:"deposit,burn,refund"`
 	Sender     common.Address     `json:"sender,omitzero"`
@@ -98,7 +102,9 @@ type TransferPage struct {
 type Event struct {
 	ID          string        `json:"id" doc:"The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes."`
 	Type        string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
+	Route       string        `json:"route" example:"cedar" doc:"An event's hashes concern only the events of its own route."`
 	Ledger      string        `json:"ledger" enum:"ashgrove,brindle"`
+	LedgerName  string        `json:"ledger_name" example:"cedar" doc:"That ledger's name in the network."`
 	Block       uint64        `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers."`
 	BlockHash   common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, for sent, delivered and final."`
 	Through     *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
@@ -141,6 +147,7 @@ type Health struct {
 
 // Status summarises the state of the bridge and of this replica.
 type Status struct {
+	Route       string       `json:"route"`
 	Health                   // of the direction that is worse off
 	Deposits    Health       `json:"deposits"`
 	Payouts     Health       `json:"payouts"`
@@ -309,6 +316,7 @@ type Replacement struct {
 
 // Deployment gives the contracts' addresses and parameters.
 type Deployment struct {
+	Route      string            `json:"route"`
 	Ashgrove   End               `json:"ashgrove"`
 	Brindle    End               `json:"brindle"`
 	Decimals   int               `json:"decimals"`

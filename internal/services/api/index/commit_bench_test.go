@@ -51,7 +51,7 @@ func BenchmarkFiveTimesPeak(b *testing.B) {
 		"sqlite": func(b testing.TB) string { return b.TempDir() + "/index.db" }, "postgres": databasetest.Postgres,
 	} {
 		b.Run(name, func(b *testing.B) {
-			store, err := Open(b.Context(), fresh(b), protocol.Deployment{})
+			store, err := Open(b.Context(), fresh(b), protocol.Route{IsFirst: true})
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -13,7 +13,7 @@ import (
 )
 
 func openEmpty(t *testing.T) *Store {
-	store, err := Open(t.Context(), filepath.Join(t.TempDir(), "index.db"), protocol.Deployment{})
+	store, err := Open(t.Context(), filepath.Join(t.TempDir(), "index.db"), protocol.Route{IsFirst: true})
 	if err != nil {
 		t.Fatal(err)
 	}

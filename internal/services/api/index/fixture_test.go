@@ -50,7 +50,7 @@ func newFixture(t *testing.T, fresh func() string) *fixture {
 
 func (f *fixture) open(location string) {
 	f.t.Helper()
-	store, err := Open(f.t.Context(), location, audittest.Deployment)
+	store, err := Open(f.t.Context(), location, protocol.OnlyRoute(audittest.Deployment))
 	f.Must(err)
 	f.t.Cleanup(store.Close)
 	f.location, f.store = location, store

@@ -166,7 +166,7 @@ func TestARebuiltAndAReopenedIndexSayTheSame(t *testing.T) {
 		}
 		other := audittest.Deployment
 		other.Brindle.ChainID++
-		if _, err := Open(t.Context(), f.location, other); !errors.Is(err, ErrForeign) {
+		if _, err := Open(t.Context(), f.location, protocol.OnlyRoute(other)); !errors.Is(err, ErrForeign) {
 			t.Errorf("for another deployment: %v", err)
 		}
 	})

@@ -52,7 +52,7 @@ func TestNothingIsHiddenWhenADatabaseGetsItsOwnDiskBack(t *testing.T) {
 func TestSilentConnectionsAreReplaced(t *testing.T) {
 	t.Parallel()
 	proxy := databasetest.NewProxy(t, databasetest.Postgres(t))
-	store := must.Get(open(t.Context(), proxy.URL, protocol.Deployment{}, 300*time.Millisecond))
+	store := must.Get(open(t.Context(), proxy.URL, protocol.Route{IsFirst: true}, 300*time.Millisecond))
 	defer store.Close()
 	proxy.Silence()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

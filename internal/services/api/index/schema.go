@@ -89,10 +89,10 @@ func (t *session) identifyRows() error {
 	if !t.pool.isPostgres {
 		return nil
 	}
-	_, err := t.tx.ExecContext(t.ctx, withPrefix(`DO $$ DECLARE keyless regclass; BEGIN
+	_, err := t.tx.ExecContext(t.ctx, t.pool.adapt(withPrefix(`DO $$ DECLARE keyless regclass; BEGIN
 		FOR keyless IN SELECT oid FROM pg_class WHERE relreplident = 'd'
 			AND oid IN (to_regclass('@settlements'), to_regclass('@rewound'), to_regclass('`+restoredPrefix+`rewound'))
-		LOOP EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless); END LOOP; END $$`))
+		LOOP EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless); END LOOP; END $$`)))
 	return err
 }
 

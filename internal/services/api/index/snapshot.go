@@ -281,6 +281,19 @@ func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error)
 	return s.turn(after, start, func() (Page, error) { return page, err })
 }
 
+// HasTx reports whether ByTx finds anything.
+func (s *Snapshot) HasTx(tx common.Hash) (bool, error) {
+	facts, err := s.factsOf(tx, 0, 1)
+	if len(facts) > 0 || err != nil {
+		return len(facts) > 0, err
+	}
+	orphans, err := s.loggedBy(selectOrphans, tx, 0, 1)
+	if len(orphans) > 0 || err != nil || s.Version1 == nil {
+		return len(orphans) > 0, err
+	}
+	return s.Version1.HasTx(tx)
+}
+
 func (s *Snapshot) byTx(tx common.Hash, after Bookmark, limit int) (page Page, err error) {
 	// Some facts belong to no transfer, so it can take several reads to fill a page.
 	for from, more := after.Pos, true; more; {

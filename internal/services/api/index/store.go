@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,9 @@ import (
 
 const (
 	// ReadConnections is how many snapshots can be open at once.
-	ReadConnections = 14
+	ReadConnections = 18
+	// maxIdleTime is how long a reader's connection is kept unused, so that an idle route holds few.
+	maxIdleTime = time.Minute
 	// maxLogBytes is the size at which SQLite's write-ahead log is emptied. At peak it is a third of that, unless readers overlap.
 	maxLogBytes = 128 << 20
 	// patience is how long PostgreSQL may take over one statement before its connections are given up.
@@ -35,6 +38,8 @@ var ErrForeign = errors.New("the index belongs to another deployment or version;
 type Store struct {
 	db             *database.DB
 	reader, writer pool
+	// isGuest means that the database may have other routes' tables, so this one's names begin with its identity.
+	isGuest bool
 
 	deployment protocol.Deployment
 	archive    atomic.Pointer[archive]
@@ -67,19 +72,25 @@ type pool struct {
 	isPostgres bool
 }
 
-// Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
-func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	return open(ctx, location, deployment, patience)
+// Open opens a route's index at a path or a PostgreSQL URL, and creates it if needed. Several routes can share the latter.
+func Open(ctx context.Context, location string, route protocol.Route) (*Store, error) {
+	return open(ctx, location, route, patience)
 }
 
-func open(ctx context.Context, location string, deployment protocol.Deployment, patience time.Duration) (*Store, error) {
+func open(ctx context.Context, location string, route protocol.Route, patience time.Duration) (*Store, error) {
 	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1, Patience: patience})
 	if err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
+	db.Reader.SetConnMaxIdleTime(maxIdleTime)
+	adapt, isGuest := db.Adapt, db.IsPostgres && !route.IsFirst
+	if isGuest {
+		own := fmt.Sprintf("r%.8x_", route.Identity())
+		adapt = strings.NewReplacer(tablePrefix, own+tablePrefix, restoredPrefix, own+restoredPrefix).Replace
+	}
 	s := &Store{
-		db: db, deployment: deployment, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
-		reader: pool{DB: db.Reader, adapt: db.Adapt, isPostgres: db.IsPostgres}, writer: pool{DB: db.Writer, adapt: db.Adapt, isPostgres: db.IsPostgres},
+		db: db, deployment: route.Deployment, isGuest: isGuest, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
+		reader: pool{DB: db.Reader, adapt: adapt, isPostgres: db.IsPostgres}, writer: pool{DB: db.Writer, adapt: adapt, isPostgres: db.IsPostgres},
 	}
 	s.reading.Store(new(sync.RWMutex))
 	if err := s.start(ctx); err != nil {
@@ -121,7 +132,7 @@ func (p *pool) prepareAll(ctx context.Context) error {
 func (s *Store) create(ctx context.Context) error {
 	identityAt := func(version int) string { return fmt.Sprintf("version %d of %v", version, s.deployment.Identity()) }
 	identity := identityAt(schemaVersion)
-	adapt := func(text string) string { return s.db.Adapt(withPrefix(text)) }
+	adapt := func(text string) string { return s.writer.adapt(withPrefix(text)) }
 	return s.write(ctx, func(t *session) error {
 		old, err := s.findArchive(t)
 		if err != nil {

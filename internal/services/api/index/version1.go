@@ -37,9 +37,12 @@ var selectLastFacts = prepareVersion1("SELECT pos, hash FROM @blocks WHERE pos >
 
 // findArchive returns nil unless the database has tables of both of the old bridge's ledgers.
 func (s *Store) findArchive(t *session) (*archive, error) {
-	original, err := s.findTables(t.version1(""))
-	if err != nil || original.isWhole() {
-		return original, err
+	var original *archive
+	if !s.isGuest { // Version 1's own tables are the first route's.
+		var err error
+		if original, err = s.findTables(t.version1("")); err != nil || original.isWhole() {
+			return original, err
+		}
 	}
 	restored, err := s.findTables(t.restored())
 	if restored == nil {
@@ -55,7 +58,7 @@ func (s *Store) findTables(old *session) (*archive, error) {
 		hasTables = "SELECT to_regclass('%sorphaned') IS NOT NULL"
 	}
 	var exists bool
-	if err := old.tx.QueryRowContext(old.ctx, fmt.Sprintf(hasTables, old.prefix)).Scan(&exists); !exists {
+	if err := old.tx.QueryRowContext(old.ctx, old.pool.adapt(fmt.Sprintf(hasTables, old.prefix))).Scan(&exists); !exists {
 		return nil, err
 	}
 	found := &archive{prefix: old.prefix, hasOriginal: old.prefix == ""}
