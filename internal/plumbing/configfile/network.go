@@ -50,9 +50,13 @@ func LoadNetwork(path string) (protocol.Network, error) {
 		if err != nil {
 			return nil, fmt.Errorf("route %s: %w", listed.Name, err)
 		}
-		network = append(network, protocol.Route{
-			Name: listed.Name, Home: cmp.Or(file.Home, protocol.Ashgrove.String()), IsFirst: i == 0, Deployment: deployment,
-		})
+		route := protocol.Route{Name: listed.Name, Home: cmp.Or(file.Home, protocol.Ashgrove.String()), IsFirst: i == 0, Deployment: deployment}
+		for side, end := range []*protocol.End{&route.Ashgrove, &route.Brindle} {
+			if name := route.Ledger(protocol.Side(side)); name != protocol.Side(side).String() {
+				end.Name = cmp.Or(end.Name, name) // Customers would otherwise read "Brindle" on every route.
+			}
+		}
+		network = append(network, route)
 	}
 	if err := network.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -177,5 +177,5 @@ func (c Config) indexLocation(route protocol.Route) string {
 	case route.IsFirst:
 		return filepath.Join(c.DataDir, IndexFile)
 	}
-	return filepath.Join(c.DataDir, fmt.Sprintf("index-%.8x.db", route.Identity()))
+	return filepath.Join(c.DataDir, fmt.Sprintf("index-%.8x.db", route.Identity().Bytes()))
 }

@@ -35,6 +35,7 @@ func TestOneReplicaServesEachRouteFromItsOwnIndex(t *testing.T) {
 				config.Database = location
 			}
 		})
+		cedar.Ashgrove.Pass(1) // A transaction has the hash of its block.
 		first, second := base.deposit(alice, bob, 1), cedar.deposit(alice, bob, 2)
 		base.index()
 		// One route's ledgers have never answered.

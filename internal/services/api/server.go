@@ -146,7 +146,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 }
 
 func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
-	if problem.GetStatus() == http.StatusTooManyRequests {
+	if status := problem.GetStatus(); status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", problemJSON)

@@ -172,6 +172,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/routes": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The routes, with their ledgers' names, contracts and health */
+        get: operations["listRoutes"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/signers": {
         parameters: {
             query?: never;
@@ -325,6 +342,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/transfers/{route}/{direction}/{lane}/{number}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The transfer that has an ID with a route */
+        get: operations["getRouteTransfer"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
 }
 export interface webhooks {
     events: {
@@ -462,6 +496,32 @@ export interface components {
             /** @description The Vault's caps. */
             payouts: components["schemas"]["CapUse"];
         };
+        Contracts: {
+            bridge: Hex;
+            /** Format: int64 */
+            chain_id: number;
+            custodian?: Hex;
+            /** Format: int64 */
+            deployed_at: number;
+            earlier_bridges?: Hex[] | null;
+            earlier_helpers?: Hex[] | null;
+            explorer?: string;
+            governance?: Hex;
+            inbox?: Hex;
+            makes_empty_blocks?: boolean;
+            name?: string;
+            reader?: Hex;
+            references?: Hex;
+            /** @description Public nodes that a wallet may use. */
+            rpc?: string[];
+            slot?: Hex;
+            sponsor?: Hex;
+            token: Hex;
+            token_symbol?: string;
+            version1_bridge?: Hex;
+            /** Format: int64 */
+            version1_deployed_at?: number;
+        };
         DeadEnds: {
             /** @description Those that are zero, the burn address, or a contract of any Trestle bridge on either ledger. */
             addresses: Hex[];
@@ -486,6 +546,7 @@ export interface components {
             decimals: number;
             /** @description The largest transfer of each lane. */
             lane_limits: string[];
+            route: string;
         };
         End: {
             /** @description The newest Vault or Minter, which may still wait for its handover. */
@@ -589,6 +650,16 @@ export interface components {
             id: string;
             /** @enum {string} */
             ledger: "ashgrove" | "brindle";
+            /**
+             * @description That ledger's name in the network.
+             * @example cedar
+             */
+            ledger_name: string;
+            /**
+             * @description An event's hashes concern only the events of its own route.
+             * @example cedar
+             */
+            route: string;
             /**
              * Format: int64
              * @description For reorg and blocks, the last block that hashes covers.
@@ -760,6 +831,8 @@ export interface components {
             pruned_before?: string;
             /** @description If present, the transaction succeeded, and is no transfer. A gateway's instant payment is such a transaction. */
             ran?: components["schemas"]["Ran"];
+            /** @description The route of which this is said. */
+            route: string;
             /**
              * Format: int64
              * @description HTTP status code
@@ -778,6 +851,8 @@ export interface components {
              * @example https://example.com/errors/example
              */
             type: string;
+            /** @description If a transaction was sought on every route, those of which this replica cannot tell. */
+            unchecked_routes?: string[];
         };
         Numbered: {
             /** Format: int64 */
@@ -920,6 +995,37 @@ export interface components {
             history: components["schemas"]["Reserve"][];
             now: components["schemas"]["Reserve"];
         };
+        Route: {
+            /** @description Its contracts on the home ledger. */
+            ashgrove: components["schemas"]["Contracts"];
+            /** @description This replica cannot answer for it now. */
+            behind: boolean;
+            /** @description Its contracts on its destination. */
+            brindle: components["schemas"]["Contracts"];
+            /** @description As in its getStatus. Absent unless it is served. */
+            health?: components["schemas"]["Health"];
+            /**
+             * @description That of its destination ledger.
+             * @example cedar
+             */
+            name: string;
+            /**
+             * @description Every operation is served for this route under it.
+             * @example /routes/cedar
+             */
+            path: string;
+            /** @description This replica serves it. */
+            served: boolean;
+        };
+        Routes: {
+            /**
+             * @description The name of the ledger on which the dollars are locked.
+             * @example ethereum
+             */
+            home: string;
+            /** @description In the network's order. The first is meant wherever no route is named. */
+            routes: components["schemas"]["Route"][];
+        };
         ScheduledChange: {
             /**
              * @description Amounts are in dollars. It is cut at 2,000 characters, and omits a repair's plan. Absent until the change's log has been read.
@@ -1034,6 +1140,7 @@ export interface components {
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            route: string;
             /** @description One end or both have begun a wind-down, which is for good. */
             winding_down: boolean;
         };
@@ -1067,7 +1174,7 @@ export interface components {
             /** @description It has ended, so deep that no reorg is expected to undo that. */
             final: boolean;
             /**
-             * @description Direction, lane and number. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed.
+             * @description Direction, lane and number, after the route unless that is the first. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed.
              * @example deposits/0/17
              */
             id?: string;
@@ -1091,6 +1198,11 @@ export interface components {
             ref?: Hex;
             /** @description The way back of a deposit that was skipped. */
             refund?: components["schemas"]["Transfer"];
+            /**
+             * @description Absent for a transaction that is pending or has failed, and is known only to the nodes.
+             * @example cedar
+             */
+            route?: string;
             sender?: Hex;
             signatures?: components["schemas"]["Progress"];
             /**
@@ -1131,6 +1243,11 @@ export interface components {
             hash: Hex;
             /** @enum {string} */
             ledger: "ashgrove" | "brindle";
+            /**
+             * @description That ledger's name in the network.
+             * @example cedar
+             */
+            ledger_name: string;
             /**
              * Format: date-time
              * @description The block's timestamp.
@@ -1784,6 +1901,53 @@ export interface operations {
             };
         };
     };
+    listRoutes: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Routes"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
     getSigners: {
         parameters: {
             query?: {
@@ -2396,6 +2560,88 @@ export interface operations {
             };
             header?: never;
             path: {
+                direction: "deposits" | "payouts";
+                lane: number;
+                number: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["OneTransfer"];
+                };
+            };
+            /** @description There is none up to the blocks in as_of. */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["NotFound"];
+                };
+            };
+            /** @description Gone */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
+    getRouteTransfer: {
+        parameters: {
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path: {
+                route: string;
                 direction: "deposits" | "payouts";
                 lane: number;
                 number: number;

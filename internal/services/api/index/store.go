@@ -85,7 +85,7 @@ func open(ctx context.Context, location string, route protocol.Route, patience t
 	db.Reader.SetConnMaxIdleTime(maxIdleTime)
 	adapt, isGuest := db.Adapt, db.IsPostgres && !route.IsFirst
 	if isGuest {
-		own := fmt.Sprintf("r%.8x_", route.Identity())
+		own := fmt.Sprintf("r%.8x_", route.Identity().Bytes())
 		adapt = strings.NewReplacer(tablePrefix, own+tablePrefix, restoredPrefix, own+restoredPrefix).Replace
 	}
 	s := &Store{
