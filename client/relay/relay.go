@@ -82,7 +82,9 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 					end()
 				}
 				running[leg.Direction] = true
-				tasks.Go(func() { stop(runRelayer(ctx, c, payer, leg.Direction, c.Config().Signers, inner.Trouble)) })
+				tasks.Go(func() {
+					stop(runRelayer(ctx, c, payer, leg.Direction, c.Route().Under(c.Config().Signers...), inner.Trouble))
+				})
 			case leg.Stage == transfer.Confirming && !running[back] && wakers[back] == nil:
 				// A relayer that follows no signer delivers nothing, but still has an idle destination make blocks.
 				waking, end := context.WithCancel(ctx)

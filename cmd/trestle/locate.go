@@ -25,13 +25,15 @@ import (
 // bridgeFlags tell audit and admin where the bridge is.
 type bridgeFlags struct {
 	config            string
-	deployment        string
+	deployment, route string
 	vault, minter     string
 	ashgrove, brindle []string
 	maxHeadAge        time.Duration
 	minBlock          transfer.MinBlock
 	// key is the configuration file's [key] table, if it has one.
 	key keys.Config
+	// network is set by open. It has one route unless a network file was given.
+	network protocol.Network
 }
 
 func (f *bridgeFlags) register(flags *pflag.FlagSet) {
@@ -40,7 +42,8 @@ func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for the Minter's chain")
 	flags.DurationVar(&f.maxHeadAge, "max-head-age", 0, "conclude nothing from nodes whose newest block is older (default: the file's max_head_age, or 1m)")
 	registerLeastBlocks(flags, &f.minBlock)
-	flags.StringVar(&f.deployment, "deployment", "", "the public deployment `file`")
+	flags.StringVar(&f.deployment, "deployment", "", "the public network or deployment `file`")
+	registerRoute(flags, &f.route)
 	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of the file")
 	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
 }
@@ -49,43 +52,98 @@ func registerLeastBlocks(flags *pflag.FlagSet, least *transfer.MinBlock) {
 	flags.TextVar(least, "min-block", transfer.MinBlock{}, "answer only from these `blocks` or later ones, such as ashgrove:123,brindle:456")
 }
 
-// open connects to the bridge. It makes no request to the nodes if there is a deployment file.
+func registerRoute(flags *pflag.FlagSet, route *string) {
+	flags.StringVar(route, "route", "", "the `name` of the route's destination in the network file (default the first)")
+}
+
+// routeBridge is a route, and its contracts.
+type routeBridge struct {
+	protocol.Route
+	contracts admin.Bridge
+}
+
+// open connects to the route that --route names, or to the first. It makes no request to the nodes if there is a deployment file.
 func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
+	opened, err := f.openRoute(ctx)
+	return opened.contracts, err
+}
+
+func (f *bridgeFlags) openRoute(ctx context.Context) (routeBridge, error) {
+	config, err := f.load(ctx)
+	if err != nil {
+		return routeBridge{}, err
+	}
+	return f.dial(config, f.route)
+}
+
+// openAll connects to the route that --route names, or else to every route whose nodes are listed. It also returns the routes whose nodes are not.
+func (f *bridgeFlags) openAll(ctx context.Context) (opened []routeBridge, unlisted []protocol.Route, _ error) {
+	config, err := f.load(ctx)
+	if err != nil {
+		return nil, nil, err
+	} else if f.route != "" {
+		one, err := f.dial(config, f.route)
+		return []routeBridge{one}, nil, err
+	}
+	for _, route := range f.network {
+		if one, err := f.dial(config, route.Name); err == nil {
+			opened = append(opened, one)
+		} else {
+			unlisted = append(unlisted, route)
+		}
+	}
+	return opened, unlisted, nil
+}
+
+func (f *bridgeFlags) dial(config client.Config, name string) (routeBridge, error) {
+	config, err := config.On(name)
+	if err != nil {
+		return routeBridge{}, usageError(err)
+	}
+	route, _ := f.network.Route(name) // On has found it.
+	contracts := admin.NewBridge(route.Deployment,
+		ethrpc.DialQuorum(route.Ashgrove.ChainID, config.Ashgrove.URLs...), ethrpc.DialQuorum(route.Brindle.ChainID, config.Brindle.URLs...))
+	for side, nodes := range []client.NodeConfig{config.Ashgrove, config.Brindle} {
+		contracts[side].Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, nodes.MaxHeadAge.Duration), MinBlock: f.minBlock[side]}
+	}
+	return routeBridge{route, contracts}, nil
+}
+
+// load reads the client's file, or makes its like from the flags. --brindle then lists the nodes of the route that --route names.
+func (f *bridgeFlags) load(ctx context.Context) (config client.Config, err error) {
 	byFlags := f.deployment+f.vault+f.minter != "" || len(f.ashgrove)+len(f.brindle) > 0
 	if f.config == "" && !byFlags {
 		f.config = os.Getenv(clientFileVariable)
 	}
-	var maxHeadAges [2]time.Duration
 	if f.config != "" {
 		if byFlags {
-			return admin.Bridge{}, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
+			return config, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
 		}
 		file, err := client.LoadFile(f.config)
-		if err != nil {
-			return admin.Bridge{}, err
-		}
-		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
-		maxHeadAges = [2]time.Duration{file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration}
+		f.key, f.network = keys.Config(file.Key), file.Network
+		return file.Config, err
 	}
 	if err := errors.Join(ethrpc.CheckURLs("--ashgrove", f.ashgrove...), ethrpc.CheckURLs("--brindle", f.brindle...)); err != nil {
-		return admin.Bridge{}, usageError(err)
+		return config, usageError(err)
 	}
-	deployment, err := f.locate(ctx)
+	if f.deployment != "" && f.vault == "" && f.minter == "" {
+		f.network, err = configfile.LoadNetwork(f.deployment)
+	} else {
+		config.Deployment, err = f.discover(ctx)
+		f.network = protocol.Network{protocol.OnlyRoute(config.Deployment)}
+	}
 	if err != nil {
-		return admin.Bridge{}, err
+		return config, err
 	}
-	contracts := admin.NewBridge(deployment,
-		ethrpc.DialQuorum(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.DialQuorum(deployment.Brindle.ChainID, f.brindle...))
-	for side, contract := range contracts {
-		contract.Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, maxHeadAges[side]), MinBlock: f.minBlock[side]}
+	route, err := f.network.Route(f.route)
+	if err != nil {
+		return config, usageError(err)
 	}
-	return contracts, nil
+	config.Network, config.Deployment, config.Ashgrove.URLs, config.Brindle.URLs = f.network, route.Deployment, f.ashgrove, f.brindle
+	return config, nil
 }
 
-func (f *bridgeFlags) locate(ctx context.Context) (deployment protocol.Deployment, err error) {
-	if f.deployment != "" && f.vault == "" && f.minter == "" {
-		return configfile.LoadDeployment(f.deployment)
-	}
+func (f *bridgeFlags) discover(ctx context.Context) (deployment protocol.Deployment, err error) {
 	if f.deployment != "" || f.vault == "" || f.minter == "" {
 		return deployment, usageError(errors.New("say where the bridge is: either --deployment, or both --vault and --minter"))
 	}

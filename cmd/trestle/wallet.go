@@ -37,11 +37,12 @@ type wallet struct {
 // walletCommand completes a command that needs a wallet.
 func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []string) error) *cobra.Command {
 	var w wallet
-	var path string
+	var path, route string
 	var timeout time.Duration
 	var least transfer.MinBlock
 	flags := command.Flags()
 	flags.StringVar(&path, "config", "", "the client's TOML `file` (default $"+clientFileVariable+", or client.toml)")
+	registerRoute(flags, &route)
 	flags.BoolVar(&w.json, "json", false, "print the result as JSON")
 	flags.DurationVar(&timeout, "timeout", 0, "give up after this long, which does not stop a transfer (default never)")
 	flags.TextVar(&least, "min-block", least, "answer as of these `blocks` or later ones, such as the min_block in a payment's --json")
@@ -54,6 +55,8 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		w.file, err = client.LoadFile(cmp.Or(path, os.Getenv(clientFileVariable), "client.toml"))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w\nName a client's file with --config or $%s; docs/client.md describes it", err, clientFileVariable)
+		} else if err == nil {
+			w.file.Config, err = w.file.On(route)
 		}
 		if err != nil {
 			return usageError(err)

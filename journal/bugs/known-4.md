@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -run LoadBalancer
+Test: go test ./internal/engine/... ./internal/services/api ./internal/tools/audit -count 1 -run LoadBalancer
 
 # One URL that balances over forked nodes can show a removed release as final
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/chain/bridge -count 1 -run 'AnotherBridge|Recogni|Stranger' && make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuses'
+Test: go test ./internal/engine/... ./internal/chain/bridge -count 1 -run 'AnotherBridge|Recogni|Stranger' && make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuses'
 
 # Dollars are stranded at another bridge's Vault
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api -count 1 -run 'RanIsTold' && go test ./client -count 1 -run 'RanAndIsNoTransfer' && make build sdk && go test -C lab ./e2e -count 1 -run 'Mishaps/instant'
+Test: go test ./internal/services/api -count 1 -run 'RanIsTold' && go test ./internal/engine/... -count 1 -run 'RanAndIsNoTransfer' && make build sdk && go test -C lab ./e2e -count 1 -run 'Mishaps/instant'
 
 # An instant payment's transaction is answered like a made-up hash
 

@@ -100,7 +100,8 @@ var Sender, Admin = common.Address{1}, common.Address{2}
 
 // ReaderOf reads a world through some nodes of each ledger.
 func ReaderOf(w *audittest.World, ashgrove, brindle *ethrpc.Quorum) *reading.Reader {
-	reader := &reading.Reader{Deployment: w.Deployment}
+	route := protocol.OnlyRoute(w.Deployment)
+	reader := &reading.Reader{Route: route, Network: protocol.Network{route}, Deployment: w.Deployment}
 	for side, nodes := range []*ethrpc.Quorum{ashgrove, brindle} {
 		reader.Ledgers[side] = LedgerOf(w.End(protocol.Side(side)).End, protocol.Side(side), nodes)
 	}

@@ -59,7 +59,7 @@ type laneEpoch struct {
 
 func (c *Follower) TakeSnapshot(ctx context.Context, direction protocol.Direction, both reading.Views) (*Snapshot, error) {
 	s := &Snapshot{
-		Deployment: c.Deployment, Route: c.Deployment.Leg(direction), signers: c.Settings.Signers, feeds: c.Feeds, lost: &c.lost[direction.Destination()],
+		Deployment: c.Deployment, Route: c.Deployment.Leg(direction), signers: c.Signers(), feeds: c.Feeds, lost: &c.lost[direction.Destination()],
 		Source: both[direction.Source()], Destination: both[direction.Destination()],
 		inboxLogs: map[laneEpoch]*reading.LaneLog{}, payments: map[common.Address]*debtPayments{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
 	}

@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -32,6 +31,8 @@ var Token = bindings.NewDollarToken()
 
 // Reader is a connection to both ledgers of a route. It holds no state that has to survive a restart, and is safe for concurrent use.
 type Reader struct {
+	Route      protocol.Route
+	Network    protocol.Network
 	Settings   Config
 	Deployment protocol.Deployment
 	Feeds      feed.Reader
@@ -40,13 +41,13 @@ type Reader struct {
 	seeing sync.Mutex
 	seen   transfer.MinBlock // the blocks of this client's payments, and those that Await has seen
 
-	stop     context.CancelFunc
-	watchers sync.WaitGroup
+	shared *connections
 }
 
 // Ledger is one ledger's contracts and nodes.
 type Ledger struct {
 	bridge.Bridge
+	Route string
 	Title string
 	Side  protocol.Side
 	// Nodes asks for its head each time, so an answer has whatever most nodes had when it was asked for.
@@ -63,51 +64,32 @@ type Ledger struct {
 	current                    atomic.Pointer[View]             // the last that LookCurrent returned
 }
 
-// Open returns a client, which connects to the nodes when it first needs them.
+// Open returns a Reader of the route in use, which connects to a ledger's nodes when it first needs them.
 func Open(config Config) (*Reader, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.check()); err != nil {
 		return nil, err
 	}
-	return OpenThrough(config, func(side protocol.Side) *ethrpc.Quorum {
-		return ethrpc.DialQuorum(config.Deployment.End(side).ChainID, [...]NodeConfig{config.Ashgrove, config.Brindle}[side].URLs...)
-	})
+	return OpenWith(config, ethrpc.DialQuorum)
 }
 
-// OpenThrough is Open with nodes that have no URL, such as the in-memory ledgers of this module's tests.
-func OpenThrough(config Config, dial func(protocol.Side) *ethrpc.Quorum) (*Reader, error) {
+// OpenWith is Open with nodes that need have no URL, such as the in-memory ledgers of this module's tests.
+func OpenWith(config Config, dial Dial) (*Reader, error) {
+	config, err := config.On(config.Route().Name)
+	if err != nil {
+		return nil, err
+	}
 	feeds, err := feed.NewReader(config.SignersCA)
 	if err != nil {
 		return nil, err
 	}
-	for _, settings := range []*NodeConfig{&config.Ashgrove, &config.Brindle} {
-		settings.MaxFeeGwei = cmp.Or(settings.MaxFeeGwei, DefaultMaxFeeGwei)
-		settings.MaxHeadAge.Duration = cmp.Or(settings.MaxHeadAge.Duration, DefaultMaxHeadAge)
+	config.Ashgrove = config.Ashgrove.withDefaults()
+	shared := &connections{dial: dial, readers: map[string]*Reader{}}
+	shared.closed, shared.stop = context.WithCancel(context.Background())
+	home := shared.connect(config.Deployment.Ashgrove.ChainID, config.Ashgrove)
+	for _, route := range config.Network {
+		shared.homes = append(shared.homes, home.with(route, protocol.Ashgrove, config.CacheDir))
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	c := &Reader{Settings: config, Deployment: config.Deployment, Feeds: feeds, stop: stop}
-	c.Ledgers[protocol.Ashgrove], c.Ledgers[protocol.Brindle] = c.connect(ctx, protocol.Ashgrove, config.Ashgrove, dial), c.connect(ctx, protocol.Brindle, config.Brindle, dial)
-	return c, nil
-}
-
-// connect returns an endpoint whose connections last until ctx ends.
-func (c *Reader) connect(ctx context.Context, side protocol.Side, settings NodeConfig, dial func(protocol.Side) *ethrpc.Quorum) *Ledger {
-	end := c.Deployment.End(side)
-	nodes, watched := dial(side), dial(side)
-	isNeeded := make(chan struct{})
-	c.watchers.Go(func() {
-		defer nodes.Close()
-		defer watched.Close()
-		select {
-		case <-isNeeded:
-			watched.Watch(ctx, func() {})
-		case <-ctx.Done():
-		}
-	})
-	return &Ledger{
-		Bridge: bridge.Bridge{RPC: nodes, End: end}, Title: c.Deployment.Name(side), Side: side,
-		Nodes: nodes, Watched: sync.OnceValue(func() *ethrpc.Quorum { close(isNeeded); return watched }),
-		MaxFeeGwei: settings.MaxFeeGwei, MaxHeadAge: settings.MaxHeadAge.Duration, CacheDir: c.Settings.CacheDir,
-	}
+	return shared.readerFor(config, feeds), nil
 }
 
 // Config returns the configuration, with the defaults filled in.
@@ -115,8 +97,8 @@ func (c *Reader) Config() Config { return c.Settings }
 
 // Close closes the connections. Transfers that were already sent continue without the client.
 func (c *Reader) Close() {
-	c.stop()
-	c.watchers.Wait()
+	c.shared.stop()
+	c.shared.watchers.Wait()
 }
 
 func (c *Reader) Source(direction protocol.Direction) *Ledger {

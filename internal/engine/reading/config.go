@@ -1,8 +1,10 @@
 package reading
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,13 +18,19 @@ import (
 
 // Config says where the bridge is.
 type Config struct {
+	// Deployment is that of the route in use. LoadFile sets the first route's, and On another's.
 	Deployment protocol.Deployment `toml:"-"`
+	// Network lists all routes. Without it, the Deployment is the only one.
+	Network protocol.Network `toml:"-"`
 	// Signers are the base URLs of the signers' feeds.
 	Signers []string `toml:"signers"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
-	SignersCA string     `toml:"signers_ca,omitempty"`
-	Ashgrove  NodeConfig `toml:"ashgrove"`
-	Brindle   NodeConfig `toml:"brindle"`
+	SignersCA string `toml:"signers_ca,omitempty"`
+	// Ashgrove has the nodes of the home ledger, and Brindle those of the destination of the route in use.
+	Ashgrove NodeConfig `toml:"ashgrove"`
+	Brindle  NodeConfig `toml:"brindle,omitempty"`
+	// Routes has the nodes of other routes' destinations, by name.
+	Routes configfile.Routes[NodeConfig] `toml:"route,omitempty"`
 	// CacheDir, if set, keeps what a sender paid in batches through a bridge of version 1, which is otherwise read once by each
 	// Client. It is safe to delete.
 	CacheDir string `toml:"cache_dir,omitempty"`
@@ -45,6 +53,21 @@ type NodeConfig struct {
 	MaxHeadAge Duration `toml:"max_head_age,omitempty"`
 }
 
+// IsSet reports whether it lists any node.
+func (n NodeConfig) IsSet() bool { return len(n.URLs) > 0 }
+
+func (n NodeConfig) check(key string) error {
+	if n.MaxHeadAge.Duration < 0 {
+		return errors.New("max_head_age must be positive")
+	}
+	return ethrpc.CheckURLs(key+".urls", n.URLs...)
+}
+
+func (n NodeConfig) withDefaults() NodeConfig {
+	n.MaxFeeGwei, n.MaxHeadAge.Duration = cmp.Or(n.MaxFeeGwei, DefaultMaxFeeGwei), cmp.Or(n.MaxHeadAge.Duration, DefaultMaxHeadAge)
+	return n
+}
+
 // Duration is a time.Duration that a file writes as "40s".
 type Duration struct{ time.Duration }
 
@@ -58,13 +81,8 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 }
 
 func (c Config) check() error {
-	if min(c.Ashgrove.MaxHeadAge.Duration, c.Brindle.MaxHeadAge.Duration) < 0 {
-		return errors.New("max_head_age must be positive")
-	}
-	return errors.Join(
-		feed.CheckURLs(c.Signers),
-		ethrpc.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
-		ethrpc.CheckURLs("brindle.urls", c.Brindle.URLs...))
+	return errors.Join(feed.CheckURLs(c.Signers), c.Ashgrove.check(protocol.Ashgrove.String()),
+		c.Routes.Check(c.Brindle, func(key string, nodes NodeConfig) error { return nodes.check(key) }))
 }
 
 // File is a client's TOML file. Its paths are relative to its own folder.
@@ -74,15 +92,28 @@ type File struct {
 	Key KeyFile `toml:"key"` // needed only to send
 }
 
-// LoadFile reads a client's file, and the deployment file that it names.
+// LoadFile reads a client's file, and the network or deployment file that it names.
 func LoadFile(path string) (file File, err error) {
 	if err := configfile.Load(path, &file); err != nil {
 		return File{}, err
 	}
 	configfile.Resolve(path, &file.DeploymentFile, &file.SignersCA, &file.CacheDir)
 	configfile.Resolve(path, (*keys.Config)(&file.Key).Files()...)
-	file.Deployment, err = configfile.LoadDeployment(file.DeploymentFile)
-	return file, err
+	if file.Network, err = configfile.LoadNetwork(file.DeploymentFile); len(file.Network) > 0 {
+		file.Deployment = file.Network[0].Deployment
+	}
+	if err != nil {
+		return file, err
+	}
+	served, err := file.Routes.Served(file.Network, file.Brindle)
+	if err != nil {
+		return File{}, fmt.Errorf("%s: %w", path, err)
+	}
+	file.Routes = nil
+	for _, route := range served {
+		file.setNodes(route.Name, route.Table)
+	}
+	return file, nil
 }
 
 // Validate reports missing or malformed settings.

@@ -38,6 +38,7 @@ type View struct {
 	Pages   Memo[page, logged]
 	links   Memo[common.Address, ChainEnd]
 	Tallies Memo[EntryID, bridge.Tally] // of the outbox
+	others  Memo[*Ledger, *View]
 	headers Memo[uint64, ethrpc.Header]
 	// Receipts has a *receipt by its transaction. One can take megabytes, so a read that a reorg interrupts keeps them for its next view.
 	Receipts *sync.Map

@@ -38,7 +38,7 @@ type draw struct {
 }
 
 func (c *Client) newDraw(direction protocol.Direction, owner common.Address, amount protocol.Amount) *draw {
-	return &draw{shared: &c.senders[direction.Source()].allowances, owner: owner, amount: amount}
+	return &draw{shared: &c.allowances[direction.Source()], owner: owner, amount: amount}
 }
 
 // approval returns the next step towards letting the bridge take the amount, or the zero step if it already may.

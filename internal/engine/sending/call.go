@@ -69,7 +69,7 @@ func (c *Client) ensure(ctx context.Context, l *reading.Ledger, key reading.Key,
 
 	job := txmgr.Job{
 		Done: func(_ context.Context, head ethrpc.Header) (bool, error) {
-			at, err := payer.viewAt(head)
+			at, err := payer.viewAt(l, head)
 			if err != nil {
 				return false, err
 			}

@@ -155,7 +155,7 @@ func (ch *Chain) Run(ctx context.Context) {
 	var done int
 	txmgr.EnsureInOrder(ctx, payer.account, txmgr.Sequence{
 		Progress: func(ctx context.Context, head ethrpc.Header) (progress txmgr.Progress, err error) {
-			if at, err = payer.viewAt(head); err != nil {
+			if at, err = payer.viewAt(ch.ledger, head); err != nil {
 				return progress, err
 			}
 			if err = ch.settle(ctx, at); err != nil {

@@ -5,6 +5,8 @@
 package sending
 
 import (
+	"sync"
+
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
@@ -14,20 +16,47 @@ import (
 // Client sends on one route, and follows what it has sent. It holds no state that has to survive a restart, and is safe for concurrent use.
 type Client struct {
 	*following.Follower
-	senders [len(protocol.Sides)]sendState
+	allowances [len(protocol.Sides)]perAccount[*allowance]
+	shared     *sharedState
 }
 
-// Open returns a client, which connects to the nodes when it first needs them.
-func Open(config reading.Config) (*Client, error) { return over(reading.Open(config)) }
+// sharedState is what the Clients of one network have in common.
+type sharedState struct {
+	clients sync.Map // a *Client by its route's name
+	payers  sync.Map // a *perAccount[*payer] by chain ID, since a key has one line of nonces on a ledger
+}
 
-// OpenThrough is Open with nodes that have no URL, such as the in-memory ledgers of this module's tests.
+// Open returns a client of the route in use, which connects to a ledger's nodes when it first needs them.
+func Open(config reading.Config) (*Client, error) { return Over(reading.Open(config)) }
+
+// OpenThrough is Open for one route whose nodes have no URL, such as the in-memory ledgers of this module's tests.
 func OpenThrough(config reading.Config, dial func(protocol.Side) *ethrpc.Quorum) (*Client, error) {
-	return over(reading.OpenThrough(config, dial))
+	return Over(reading.OpenWith(config, func(chainID uint64, _ ...string) *ethrpc.Quorum {
+		if chainID == config.Deployment.Ashgrove.ChainID {
+			return dial(protocol.Ashgrove)
+		}
+		return dial(protocol.Brindle)
+	}))
 }
 
-func over(reader *reading.Reader, err error) (*Client, error) {
+// Over returns a client that uses a Reader, unless opening that has failed.
+func Over(reader *reading.Reader, err error) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Follower: following.New(reader)}, nil
+	return new(sharedState).clientOf(reader), nil
+}
+
+// On returns the client of a route. No name means the first. The two share a key's nonces on the home ledger, and closing one closes both.
+func (c *Client) On(name string) (*Client, error) {
+	reader, err := c.Reader.On(name)
+	if err != nil {
+		return nil, err
+	}
+	return c.shared.clientOf(reader), nil
+}
+
+func (s *sharedState) clientOf(reader *reading.Reader) *Client {
+	c, _ := s.clients.LoadOrStore(reader.Route.Name, &Client{Follower: following.New(reader), shared: s})
+	return c.(*Client)
 }

@@ -18,12 +18,6 @@ import (
 // keptViews is how many heads may pass between a call's being given one and its first read there.
 const keptViews = 64
 
-// sendState is what the concurrent calls on one ledger share.
-type sendState struct {
-	payers     perAccount[*payer]
-	allowances perAccount[*allowance]
-}
-
 // payer is a key that pays for gas, and the ledger as its txmgr.Account sees it.
 type payer struct {
 	*ethrpc.Quorum
@@ -41,7 +35,8 @@ type payer struct {
 
 // payerOf returns the one owner of a key's nonces. Call leave when the call has ended.
 func (c *Client) payerOf(l *reading.Ledger, key reading.Key) (_ *payer, leave func()) {
-	p, leave := c.senders[l.Side].payers.use(key.Address(), func() *payer {
+	payers, _ := c.shared.payers.LoadOrStore(l.ChainID, new(perAccount[*payer]))
+	p, leave := payers.(*perAccount[*payer]).use(key.Address(), func() *payer {
 		p := &payer{Quorum: l.Nodes.Overtaking(l.MaxHeadAge), endpoint: l, views: lru.NewCache[common.Hash, *reading.View](keptViews)}
 		p.account = txmgr.NewAccount(p, l.ChainID, key, l.MaxFeeGwei)
 		return p
@@ -86,10 +81,10 @@ func (p *payer) look(ctx context.Context) (*reading.View, error) {
 	return at, nil
 }
 
-// viewAt returns the view from which Head took a block.
-func (p *payer) viewAt(head ethrpc.Header) (*reading.View, error) {
+// viewAt returns the view from which Head took a block, with the contracts of the caller's route.
+func (p *payer) viewAt(l *reading.Ledger, head ethrpc.Header) (*reading.View, error) {
 	if at, found := p.views.Get(head.Hash); found {
-		return at, nil
+		return at.Of(l), nil
 	}
 	return nil, txmgr.Later(fmt.Errorf("block %d is out of date", head.Number))
 }

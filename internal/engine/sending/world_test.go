@@ -26,7 +26,7 @@ func (f farther) Head(ctx context.Context) (ethrpc.Header, error) {
 
 // clientOf reads a world through some nodes of each ledger.
 func clientOf(w *audittest.World, ashgrove, brindle *ethrpc.Quorum) *Client {
-	return must.Get(over(enginetest.ReaderOf(w, ashgrove, brindle), nil))
+	return must.Get(Over(enginetest.ReaderOf(w, ashgrove, brindle), nil))
 }
 
 // inMemory reads a world as it changes. It cannot look up a transaction.
