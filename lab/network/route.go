@@ -41,7 +41,8 @@ func own(route *scenario.Scenario, name string) string {
 // servesAll has the roles of which one process serves every route. Any other gets a process for each route, with its own
 // config, ports and data.
 var servesAll = map[Role]bool{
-	Signer: true,
+	Signer:  true,
+	Monitor: true,
 }
 
 // processesOf lists the processes that run one service.

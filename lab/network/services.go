@@ -43,12 +43,17 @@ func (w *wiring) coordinatorConfig(m Member) any {
 
 func (w *wiring) monitorConfig(m Member) any {
 	config := monitor.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(m.Name)
-	config.Ops.Listen = w.listen(m, ControlPort)
-	for chain, ledger := range []*monitor.LedgerConfig{&config.Ashgrove, &config.Brindle} {
-		ledger.URLs = w.ownNode(m, protocol.Side(chain))
-		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
+	config.Deployment, config.DataDir, config.Ops.Listen = shared(networkFile), dataDir, w.listen(m, ControlPort)
+	fill := func(ledger *monitor.LedgerConfig, chain protocol.Side) {
+		ledger.URLs = w.ownNode(m, chain)
+		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(chain).BlockTime.Duration)
 	}
+	fill(&config.Ashgrove, protocol.Ashgrove)
+	config.Brindle, config.Routes = tables(w, config.Brindle, func(route *monitor.RouteConfig) {
+		fill(&route.LedgerConfig, protocol.Brindle)
+		route.Key = w.keyConfig(w.Own(m.Target))
+	})
+	config.Key, config.Brindle.Key = config.Brindle.Key, keys.Config{}
 	return &config
 }
 

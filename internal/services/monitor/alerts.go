@@ -51,12 +51,23 @@ var alertNames = []string{
 // Alert is something that a person should look at. It is also the body of a webhook's request.
 type Alert struct {
 	Name   string `json:"alert"`
+	Route  string `json:"route,omitempty"`
 	Ledger string `json:"ledger"`
 	// ID is the same when the alert fires and when it is resolved.
 	ID       string `json:"id"`
 	Resolved bool   `json:"resolved"`
 	Text     string `json:"text"`
 	Evidence string `json:"evidence,omitempty"`
+}
+
+// on returns the alert as people get it, with the route's name and those of its ledgers.
+func (a Alert) on(route protocol.Route) Alert {
+	a.Route, a.Ledger, a.Evidence = route.Name, route.Named(a.Ledger), route.Named(a.Evidence)
+	a.Text = route.Named(a.Text) + " [route " + route.Name + "]" // A chat shows only the text.
+	if !route.IsFirst {
+		a.ID = route.Name + "/" + a.ID
+	}
+	return a
 }
 
 // Alerts returns the alerts that are firing.

@@ -17,7 +17,7 @@ import (
 
 // Config is a monitor's TOML file.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public deployment file
+	Deployment string `toml:"deployment"` // path of the public network or deployment file
 	DataDir    string `toml:"data_dir"`   // holds evidence, and progress that the monitor can rebuild
 	Webhook    string `toml:"webhook,omitempty"`
 
@@ -26,11 +26,24 @@ type Config struct {
 	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero stands for a part of its daily cap.
 	MaxUnverified protocol.Amount `toml:"max_unverified"`
 
-	Ashgrove LedgerConfig `toml:"ashgrove"`
-	Brindle  LedgerConfig `toml:"brindle"`
-	Key      keys.Config  `toml:"key"` // can pause, and do nothing else
-	Ops      service.Ops  `toml:"ops"`
+	Ashgrove LedgerConfig                   `toml:"ashgrove"`
+	Brindle  RouteConfig                    `toml:"brindle"`
+	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	Key      keys.Config                    `toml:"key,omitempty"` // can pause, and do nothing else
+	Ops      service.Ops                    `toml:"ops"`
 }
+
+// RouteConfig describes a route's destination, and names the key that pauses both of the route's ends.
+type RouteConfig struct {
+	LedgerConfig
+	Key keys.Config `toml:"key,omitempty"`
+}
+
+// IsSet implements configfile.Table.
+func (r RouteConfig) IsSet() bool { return len(r.URLs) > 0 }
+
+// OwnKey is for daemon.RouteKeys.
+func (r RouteConfig) OwnKey() keys.Config { return r.Key }
 
 // LedgerConfig describes one ledger: the operator's own nodes, the ledger's timing, and the fee for a pause.
 type LedgerConfig struct {
@@ -65,7 +78,7 @@ func DefaultConfig() Config {
 	return Config{
 		Lookback: service.Duration{Duration: 24 * time.Hour},
 		Ashgrove: ledger(time.Second, 12*time.Second),
-		Brindle:  ledger(2*time.Second, time.Second),
+		Brindle:  RouteConfig{LedgerConfig: ledger(2*time.Second, time.Second)},
 	}
 }
 
@@ -76,9 +89,11 @@ func (l LedgerConfig) timing(source *follower, confirmations protocol.Confirmati
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
+	config.Routes = configfile.DefaultRoutes(path, config.Brindle)
 	err := errors.Join(configfile.CheckAmounts(path, "max_unverified"), configfile.Load(path, &config))
 	configfile.Resolve(path, &config.Deployment, &config.DataDir)
-	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, slices.Concat(config.Key.Files(), config.Brindle.Key.Files())...)
+	config.Routes.Resolve(path, func(route *RouteConfig) []*string { return route.Key.Files() })
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
@@ -94,19 +109,19 @@ func (c Config) Validate() error {
 	if hook, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || (hook.Scheme != "http" && hook.Scheme != "https")) {
 		return errors.New("webhook must be an http or https URL")
 	}
-	return errors.Join(c.Ashgrove.validate(protocol.Ashgrove), c.Brindle.validate(protocol.Brindle),
-		c.Key.Validate(), c.Ops.Validate())
+	checkRoute := func(table string, route RouteConfig) error { return route.validate(table) }
+	return errors.Join(c.Ashgrove.validate("ashgrove"), c.Routes.Check(c.Brindle, checkRoute), c.Ops.Validate())
 }
 
-func (l LedgerConfig) validate(side protocol.Side) error {
+func (l LedgerConfig) validate(table string) error {
 	if l.MaxHeadAge.Duration <= 0 || l.Skew.Duration <= 0 || l.PauseTipGwei == 0 {
-		return fmt.Errorf("[%s] max_head_age, skew and pause_tip_gwei must be positive", side)
+		return fmt.Errorf("[%s] max_head_age, skew and pause_tip_gwei must be positive", table)
 	}
 	if l.MinBlockTime.Duration < 0 || l.MaxBackdating.Duration < 0 || l.MinFinalityTime.Duration < 0 {
-		return fmt.Errorf("[%s] min_block_time, max_backdating and min_finality_time cannot be negative", side)
+		return fmt.Errorf("[%s] min_block_time, max_backdating and min_finality_time cannot be negative", table)
 	}
 	if len(l.URLs) == 2 || len(slices.Compact(slices.Sorted(slices.Values(l.URLs)))) < len(l.URLs) {
-		return fmt.Errorf("%s.urls must list one node, or three or more different ones: either of two could keep the monitor from pausing", side)
+		return fmt.Errorf("%s.urls must list one node, or three or more different ones: either of two could keep the monitor from pausing", table)
 	}
-	return ethrpc.CheckURLs(side.String()+".urls", l.URLs...)
+	return ethrpc.CheckURLs(table+".urls", l.URLs...)
 }

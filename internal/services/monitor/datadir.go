@@ -19,10 +19,18 @@ const (
 	fileMode    = 0o666 // Nothing here is secret, so the umask decides.
 )
 
-// dataDir is the data directory. No step waits for it, so the monitor still pauses with a full or damaged disk.
+// dataDir is one route's folder. No step waits for it, so the monitor still pauses with a full or damaged disk.
 type dataDir struct {
-	dir        string
-	deployment protocol.Deployment
+	dir   string
+	route protocol.Route
+}
+
+// dataDirOf gives the first route the data directory itself.
+func dataDirOf(root string, route protocol.Route) dataDir {
+	if route.IsFirst {
+		return dataDir{root, route}
+	}
+	return dataDir{filepath.Join(root, "routes", route.Name), route}
 }
 
 // savedMemory includes the deployment, so that load notices a directory that was used for another bridge.
@@ -55,10 +63,10 @@ func (f dataDir) load() (Memory, error) {
 	if err == nil {
 		err = json.Unmarshal(file.Content, &saved)
 	}
-	if old, found := f.deployment.TakenOver(); err == nil && found && saved.Deployment.Identity() == old.Identity() {
+	if old, found := f.route.TakenOver(); err == nil && found && saved.Deployment.Identity() == old.Identity() {
 		return inherit(saved.Memory, file.Content), nil
 	}
-	if err == nil && saved.Deployment.Identity() != f.deployment.Identity() {
+	if err == nil && saved.Deployment.Identity() != f.route.Identity() {
 		err = errors.New("it belongs to another deployment")
 	}
 	if err != nil {
@@ -79,14 +87,14 @@ func inherit(old Memory, content json.RawMessage) Memory {
 // save writes the evidence of each finding, and then the memory. Evidence is never removed.
 func (f dataDir) save(memory Memory) error {
 	for _, finding := range memory.Incidents.All() {
-		path, text := filepath.Join(f.dir, evidenceDir, finding.ID()+".txt"), Evidence(finding)
+		path, text := filepath.Join(f.dir, evidenceDir, finding.ID()+".txt"), f.route.Named(Evidence(finding))
 		if old, _ := os.ReadFile(path); len(old) < len(text) { // A finding's details can arrive a step later.
 			if err := fsutil.Replace(path, []byte(text), fileMode); err != nil {
 				return err
 			}
 		}
 	}
-	text, err := json.MarshalIndent(savedMemory{f.deployment, memory}, "", "  ")
+	text, err := json.MarshalIndent(savedMemory{f.route.Deployment, memory}, "", "  ")
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type Memory struct {
 	Version1 json.RawMessage `json:"version1,omitempty"`
 }
 
-// Monitor watches both ledgers. It is not safe for concurrent use.
+// Monitor watches both ledgers of one route. It is not safe for concurrent use.
 type Monitor struct {
 	config    Config
 	watchers  [2]*watcher
@@ -73,7 +73,8 @@ type watcher struct {
 	slowRead    Warning
 }
 
-// New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
+// New returns a monitor that has read nothing yet. It reads ledgers[side], takes config.Brindle for the destination's
+// settings, and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
 	m := &Monitor{config: config, incidents: memory.Incidents, version1: memory.Version1, keyTest: keyTest{key: key}}
 	m.heads.Skew = [2]time.Duration{config.Ashgrove.Skew.Duration, config.Brindle.Skew.Duration}
@@ -82,7 +83,7 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 		contract := bridge.Bridge{RPC: askingTwice{ledgers[side]}, End: deployment.End(side)}
 		followers[side] = &follower{reader: reader{Bridge: contract, once: ledgers[side], side: side}, bookmark: memory.Bookmarks[side]}
 	}
-	settings := [2]LedgerConfig{config.Ashgrove, config.Brindle}
+	settings := [2]LedgerConfig{config.Ashgrove, config.Brindle.LedgerConfig}
 	for _, side := range protocol.Sides {
 		own, source, skew := followers[side], followers[side.Other()], settings[side.Other()].Skew.Duration
 		m.watchers[side] = &watcher{

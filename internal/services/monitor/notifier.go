@@ -16,6 +16,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -30,9 +31,10 @@ var webhookClient = outbound.NewClient()
 
 // notifier reports to the log and the webhook when an alert fires or is resolved. It never blocks the monitor.
 type notifier struct {
-	log  *slog.Logger
-	url  string
-	wake service.Wake
+	route protocol.Route
+	log   *slog.Logger
+	url   string
+	wake  service.Wake
 
 	mu        sync.Mutex
 	firing    []Alert
@@ -76,7 +78,8 @@ func (n *notifier) announce(alerts []Alert) (changed bool) {
 	defer n.mu.Unlock()
 	begun, ended := missingFrom(n.firing, alerts), missingFrom(alerts, n.firing)
 	for _, alert := range begun {
-		n.log.Error("ALARM: "+alert.Text, "alert", alert.Name, "id", alert.ID)
+		shown := alert.on(n.route)
+		n.log.Error("ALARM: "+shown.Text, "alert", alert.Name, "id", shown.ID)
 		n.enqueue(alert)
 	}
 	n.resolve(ended)
@@ -95,7 +98,7 @@ func (n *notifier) endInherited(hasChecked func(Alert) bool) {
 
 func (n *notifier) resolve(alerts []Alert) {
 	for _, alert := range alerts {
-		n.log.Info("resolved", "alert", alert.Name, "id", alert.ID)
+		n.log.Info("resolved", "alert", alert.Name, "id", alert.on(n.route).ID)
 		alert.Resolved, alert.Text = true, "Resolved: "+alert.Text
 		n.enqueue(alert)
 	}
@@ -135,7 +138,7 @@ func (n *notifier) enqueue(alert Alert) {
 func (n *notifier) flush(ctx context.Context) (err error) {
 	refused := map[string]bool{}
 	for alert := n.next(refused); alert != nil; alert = n.next(refused) {
-		postErr := n.post(ctx, *alert)
+		postErr := n.post(ctx, alert.on(n.route))
 		if postErr == nil {
 			n.accepted(alert)
 			continue

@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
 )
 
 // receiver is a webhook that keeps the state of each alert that it has accepted.
@@ -41,7 +42,7 @@ func newReceiver(t *testing.T) *receiver {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	r.notifier = &notifier{log: slog.New(slog.DiscardHandler), url: server.URL + "/hook", wake: service.NewWake()}
+	r.notifier = &notifier{route: protocol.OnlyRoute(protocol.Deployment{}), log: slog.New(slog.DiscardHandler), url: server.URL + "/hook", wake: service.NewWake()}
 	return r
 }
 
@@ -130,7 +131,7 @@ func TestARestartLosesNoPost(t *testing.T) {
 
 	var saved Memory
 	must.Do(json.Unmarshal(must.Get(json.Marshal(Memory{Posts: r.posts()})), &saved))
-	r.notifier = &notifier{log: r.log, url: r.url, wake: r.wake}
+	r.notifier = &notifier{route: r.route, log: r.log, url: r.url, wake: r.wake}
 	r.restore(saved.Posts)
 	for _, hasChecked := range []bool{false, true} {
 		r.announce(nil)

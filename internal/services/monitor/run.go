@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
@@ -31,28 +33,47 @@ func (m Memory) hasNews(old Memory) bool {
 	return len(m.Incidents.All()) != len(old.Incidents.All()) || !slices.EqualFunc(m.Bookmarks[:], old.Bookmarks[:], sameGap)
 }
 
-// Run runs the monitor until ctx ends.
+// Run watches every route that the config serves, until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	svc, err := daemon.Open("monitor", config.Ops, config.Deployment, config.Key)
+	network, err := configfile.LoadNetwork(config.Deployment)
 	if err != nil {
 		return err
 	}
-	disk := dataDir{config.DataDir, svc.Deployment}
+	served, err := config.Routes.Served(network, config.Brindle)
+	if err != nil {
+		return err
+	}
+	pauseKeys, err := daemon.OpenKeys(served, config.Key, RouteConfig.OwnKey)
+	if err != nil {
+		return err
+	}
+	svc := daemon.New("monitor", config.Ops)
+	for i, one := range served {
+		config.Brindle = one.Table
+		watch(svc.Route(one.Route), config, pauseKeys[i])
+	}
+	return svc.Run(ctx, nil)
+}
+
+// watch adds the tasks of one route.
+// SECURITY: routes share no goroutine, connection, key, file or queue, so that nothing on one can delay another's pause.
+func watch(route *daemon.Route, config Config, key keys.Key) {
+	disk := dataDirOf(config.DataDir, route.Route)
 	memory, err := disk.load()
 	if err != nil {
-		svc.Log.Warn("starting from the ledgers alone", "error", err)
+		route.Log.Warn("starting from the ledgers alone", "error", err)
 	}
 
 	newHead, news := service.NewWake(), service.NewWake()
 	var ledgers [2]ethrpc.Client
 	for side, urls := range [2][]string{config.Ashgrove.URLs, config.Brindle.URLs} {
-		ledgers[side] = svc.DialQuorum(protocol.Side(side), newHead.Poke, urls...)
+		ledgers[side] = route.DialQuorum(protocol.Side(side), newHead.Poke, urls...)
 	}
-	monitor := New(config, svc.Deployment, ledgers, svc.Key, memory)
+	monitor := New(config, route.Deployment, ledgers, key, memory)
 	monitor.Overlap(func(errand func()) { go errand() })
-	notifier := &notifier{log: svc.Log, url: config.Webhook, wake: service.NewWake()}
+	notifier := &notifier{route: route.Route, log: route.Log, url: config.Webhook, wake: service.NewWake()}
 	notifier.restore(memory.Posts)
-	report := newMetrics(svc.Metrics)
+	report := newMetrics(route.Metrics)
 	var last atomic.Pointer[outcome]
 	last.Store(&outcome{memory, errors.New("the ledgers have not been read yet")})
 
@@ -75,14 +96,14 @@ func Run(ctx context.Context, config Config) error {
 		return disk.save(memory)
 	}
 
-	svc.Loop(svc.Log, newHead, stepEvery, step)
-	svc.Go(func(ctx context.Context) {
-		service.Loop(ctx, svc.Log, news, saveEvery, save)
+	route.Loop(route.Log, newHead, stepEvery, step)
+	route.Go(func(ctx context.Context) {
+		service.Loop(ctx, route.Log, news, saveEvery, save)
 		if err := save(ctx); err != nil {
-			svc.Log.Warn("cannot save before stopping", "error", err)
+			route.Log.Warn("cannot save before stopping", "error", err)
 		}
 	})
-	svc.Loop(svc.Log, notifier.wake, webhookRetry, notifier.flush)
-	svc.Log.Info("watching", "address", svc.Key.Address())
-	return svc.Run(ctx, func() error { return last.Load().notReady })
+	route.Loop(route.Log, notifier.wake, webhookRetry, notifier.flush)
+	route.Log.Info("watching", "address", key.Address())
+	route.Ready = func() error { return last.Load().notReady }
 }

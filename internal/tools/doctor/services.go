@@ -73,7 +73,7 @@ func Monitor(ctx context.Context, path string) Report {
 	}
 	return target{
 		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: pauses,
-		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle)}, ops: config.Ops,
+		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle.LedgerConfig)}, ops: config.Ops,
 	}.check(ctx, err)
 }
 
