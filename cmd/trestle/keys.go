@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -24,11 +27,12 @@ func keysCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&path, "config", "", "the TOML `file` whose [key] is meant")
 	_ = command.MarkPersistentFlagRequired("config")
 	isSponsor := command.PersistentFlags().Bool("sponsor", false, "act on a gateway's [sponsor_key] instead")
+	route := command.PersistentFlags().String("route", "", "act on the key in [route.`NAME`] instead")
 	show := func(use, summary string, get func(keys.Config) (keys.Key, error)) *cobra.Command {
 		return &cobra.Command{
 			Use: use, Short: summary, Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
-				config, err := loadKeyTable(path, *isSponsor)
+				config, err := loadKeyTable(path, *route, *isSponsor)
 				if err != nil {
 					return err
 				}
@@ -46,25 +50,40 @@ func keysCommand() *cobra.Command {
 	return command
 }
 
-// loadKeyTable ignores the rest of the file, which cannot be complete before the keys exist.
-func loadKeyTable(path string, isSponsor bool) (keys.Config, error) {
-	var file struct {
-		Key        keys.Config `toml:"key"`
-		SponsorKey keys.Config `toml:"sponsor_key"`
-	}
+// keyTables are the keys at the top of a file, or in one of its routes' tables.
+type keyTables struct {
+	Key        keys.Config `toml:"key"`
+	SponsorKey keys.Config `toml:"sponsor_key"`
+}
+
+// keysOfFile is all that is read of a file here, since the rest cannot be complete before the keys exist.
+type keysOfFile struct {
+	keyTables
+	Routes map[string]keyTables `toml:"route"`
+}
+
+func loadKeyTable(path, route string, isSponsor bool) (keys.Config, error) {
+	var file keysOfFile
 	text, err := fsutil.ReadText(path)
 	if err != nil {
-		return file.Key, err
+		return keys.Config{}, err
 	}
-	if err = toml.Unmarshal(text, &file); err == nil {
-		if isSponsor {
-			file.Key = file.SponsorKey
-		}
-		err = file.Key.Validate()
+	if err := toml.Unmarshal(text, &file); err != nil {
+		return keys.Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if err != nil {
-		return file.Key, fmt.Errorf("%s: %w", path, err)
+	tables, isKnown := file.Routes[strings.ToLower(route)]
+	if route == "" {
+		tables = file.keyTables
+	} else if !isKnown {
+		return keys.Config{}, fmt.Errorf("%s has no [route.%s]; it has the routes %v", path, route, slices.Sorted(maps.Keys(file.Routes)))
 	}
-	configfile.Resolve(path, file.Key.Files()...)
-	return file.Key, nil
+	key := tables.Key
+	if isSponsor {
+		key = tables.SponsorKey
+	}
+	if err := key.Validate(); err != nil {
+		return key, fmt.Errorf("%s: %w", path, err)
+	}
+	configfile.Resolve(path, key.Files()...)
+	return key, nil
 }

@@ -317,7 +317,7 @@ func (d *drill) checkMonitorsSawNoIncident() {
 				pages = append(pages, page...)
 			}
 			for _, side := range protocol.Sides {
-				if !strings.Contains(string(pages), fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q} 0`, side)) {
+				if !strings.Contains(string(pages), fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q,route="brindle"} 0`, side)) {
 					d.t.Errorf("the monitor at %s reports an incident on %s", url, side)
 				}
 			}

@@ -10,15 +10,23 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/doctor"
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
@@ -44,10 +52,67 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 func (r *receiver) incident() (monitor.Alert, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.alerts) == 0 {
-		return monitor.Alert{}, errors.New("the webhook has had no alert")
+	i := slices.IndexFunc(r.alerts, func(a monitor.Alert) bool { return a.Name == monitor.Incident })
+	if i < 0 {
+		return monitor.Alert{}, errors.New("the webhook has heard of no incident")
 	}
-	return r.alerts[0], nil
+	return r.alerts[i], nil
+}
+
+// addWebhook gives a monitor that is not running a new receiver.
+func addWebhook(t *testing.T, config string) *receiver {
+	hook := new(receiver)
+	server := httptest.NewServer(hook)
+	t.Cleanup(server.Close)
+	must.NoError(t, os.WriteFile(config, fmt.Appendf(nil, "webhook = %q\n%s", server.URL, must.Get(os.ReadFile(config))), 0o600))
+	return hook
+}
+
+func TestAMonitorThatStartsWithOneLedgerFrozenPausesOnlyTheRouteThatCounterfeits(t *testing.T) {
+	s := networktest.Quick()
+	for _, name := range []string{"cedar", "dunmore"} {
+		s.Destinations = append(s.Destinations, scenario.Destination{Name: name, ChainSettings: s.Brindle})
+	}
+	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Monitor: true}})
+	n, member, cedar := w.net, w.net.WithRole(network.Monitor)[0], w.net.On(1)
+	report := doctor.Monitor(t.Context(), n.ConfigFile(member))
+	if !report.Healthy() || !slices.Contains(report, doctor.Finding{Grade: doctor.Fine, Route: "dunmore", Subject: "dunmore role", Text: "it may pause"}) {
+		t.Errorf("the doctor finds %+v", report)
+	}
+	startAgain := n.Process(member.Name).Kill()
+	defer n.Process(n.Validators(protocol.Brindle)[0].Name).Freeze()()
+	hook := addWebhook(t, n.ConfigFile(member))
+	w.must(startAgain())
+
+	holder := common.Address{1}
+	_, err := cedar.Ledger(protocol.Brindle).Counterfeit(t.Context(), control.Counterfeit{
+		Token: cedar.Deployment().Brindle.Token, Holder: holder, Amount: 1, Key: "once",
+		Slots: [2]common.Hash{evmtest.BackedStorage.Slot(holder), evmtest.BackedStorage.Supply},
+	})
+	w.must(err)
+	awaitMetrics(t, member, `paused{ledger="ashgrove",route="cedar"} 1`, `paused{ledger="brindle",route="cedar"} 1`,
+		`paused{ledger="ashgrove",route="dunmore"} 0`, `paused{ledger="brindle",route="dunmore"} 0`, `paused{ledger="ashgrove",route="brindle"} 0`)
+	networktest.Eventually(t, func() error {
+		alert, err := hook.incident()
+		if err != nil {
+			return err
+		}
+		id, isCedars := strings.CutPrefix(alert.ID, "cedar/")
+		if !isCedars || alert.Route != "cedar" || alert.Ledger != "cedar" || !strings.Contains(alert.Evidence, "UNEXPLAINED on cedar") {
+			t.Fatalf("the alert is %+v", alert)
+		}
+		_, err = os.Stat(filepath.Join(filepath.Dir(n.ConfigFile(member)), "data", "routes", "cedar", "evidence", id+".txt"))
+		return err
+	})
+	for path, want := range map[string]int{"/readyz": http.StatusOK, "/readyz/dunmore": http.StatusOK, "/readyz/brindle": http.StatusServiceUnavailable} {
+		networktest.Eventually(t, func() error {
+			response, err := get(t.Context(), member.ControlURL()+path)
+			if err == nil && response.Body.Close() == nil && response.StatusCode != want {
+				err = fmt.Errorf("%s answers %s", path, response.Status)
+			}
+			return err
+		})
+	}
 }
 
 // The program itself: it starts over a damaged disk, lets a gift pass, and meets a thief with a pause that survives
@@ -55,30 +120,26 @@ func (r *receiver) incident() (monitor.Alert, error) {
 func TestProgramPausesAThiefAndSaysSo(t *testing.T) {
 	w := start(t, network.Options{Shape: network.Shape{Validators: 3, Monitor: true, OwnNodes: true}})
 	n := w.net
-	member, hook := n.WithRole(network.Monitor)[0], new(receiver)
-	server := httptest.NewServer(hook)
-	defer server.Close()
-
+	member := n.WithRole(network.Monitor)[0]
 	config, data := n.ConfigFile(member), filepath.Join(filepath.Dir(n.ConfigFile(member)), "data")
 	startAgain := n.Process(member.Name).Kill()
-	settings, err := os.ReadFile(config)
-	w.must(errors.Join(err,
-		os.WriteFile(config, append(fmt.Appendf(nil, "webhook = %q\n", server.URL), settings...), 0o600),
+	hook := addWebhook(t, config)
+	w.must(errors.Join(
 		os.MkdirAll(data, 0o700),
 		os.WriteFile(filepath.Join(data, "memory.json"), []byte(`{"book`), 0o600),
 		startAgain(),
 	))
 	end := deployed.Ashgrove
 	w.must(n.Transact(t.Context(), network.WalletKey(1), protocol.Ashgrove, end.Token, token.PackTransfer(end.Custodian, big.NewInt(int64(5*protocol.Unit)))))
-	awaitMetrics(t, member, `slack_dollars{ledger="ashgrove"} 5`, `alert{alert="incident",ledger="ashgrove"} 0`)
+	awaitMetrics(t, member, `slack_dollars{ledger="ashgrove",route="brindle"} 5`, `alert{alert="incident",ledger="ashgrove",route="brindle"} 0`)
 
 	w.startThief()
 	var first monitor.Alert
 	networktest.Eventually(t, func() (err error) { first, err = hook.incident(); return err })
-	if first.Name != monitor.Incident || !strings.Contains(first.Evidence, first.Text) {
+	if first.Route != "brindle" || !strings.Contains(first.Evidence, strings.TrimSuffix(first.Text, " [route brindle]")) {
 		t.Errorf("the first alert is %+v", first)
 	}
-	awaitMetrics(t, member, `paused{ledger="ashgrove"} 1`, `paused{ledger="brindle"} 1`, `alert{alert="incident",ledger="brindle"} 1`)
+	awaitMetrics(t, member, `paused{ledger="ashgrove",route="brindle"} 1`, `paused{ledger="brindle",route="brindle"} 1`, `alert{alert="incident",ledger="brindle",route="brindle"} 1`)
 	networktest.Eventually(t, func() error {
 		_, err := os.Stat(filepath.Join(data, "evidence", first.ID+".txt"))
 		return err

@@ -32,21 +32,21 @@ func Gateway(ctx context.Context, path string) Report {
 			spending: inBatches(params.MaxTxGas, cmp.Or(l.MaxFeeGwei, client.DefaultMaxFeeGwei)),
 		}
 	}
+	own := func(r *Report, route protocol.Route, treasury common.Address, views []*ledgerView) {
+		if config.SponsorKey != (keys.Config{}) {
+			sponsor := r.checkKey("sponsor_key", "trestle keys new --sponsor", &config.SponsorKey)
+			for _, e := range views {
+				r.checkAccount(ctx, e, sponsor, anyone)
+			}
+		}
+		r.checkTreasury(ctx, config, route.Deployment, treasury)
+		r.checkPayments(ctx, config, route.Deployment, treasury)
+		r.checkCallers(config)
+	}
 	return target{
 		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key,
-		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
-		public:  &listener{config.Listen, config.TLS}, ops: config.Ops, feeds: config.Signers, feedsCA: config.SignersCA,
-		own: func(r *Report, deployment protocol.Deployment, treasury common.Address, views []*ledgerView) {
-			if config.SponsorKey != (keys.Config{}) {
-				sponsor := r.checkKey("sponsor_key", "trestle keys new --sponsor", &config.SponsorKey)
-				for _, e := range views {
-					r.checkAccount(ctx, e, sponsor, anyone)
-				}
-			}
-			r.checkTreasury(ctx, config, deployment, treasury)
-			r.checkPayments(ctx, config, deployment, treasury)
-			r.checkCallers(config)
-		},
+		home: paying(config.Ashgrove), brindle: routeSettings{ledgerSettings: paying(config.Brindle), own: own},
+		public: &listener{config.Listen, config.TLS}, ops: config.Ops, feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
 }
 

@@ -27,6 +27,7 @@ type ledgerView struct {
 	bridge.Bridge
 	ledgerSettings
 	side     protocol.Side
+	table    string // of the file, with its nodes
 	nodes    *ethrpc.Node
 	contract deploy.Contract
 	head     ethrpc.Header
@@ -36,15 +37,19 @@ type ledgerView struct {
 
 // checkLedger checks each node separately, since a broken spare would otherwise go unnoticed until a failover. It
 // returns the first node that works, or nil.
-func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment, side protocol.Side, settings ledgerSettings) (first *ledgerView) {
+func (r *Report) checkLedger(ctx context.Context, route protocol.Route, side protocol.Side, settings ledgerSettings) (first *ledgerView) {
+	table := side.String()
+	if side == protocol.Brindle && !route.IsFirst {
+		table = "route." + route.Name
+	}
 	if settings.readsOldBlocks && ethrpc.MayMix(settings.urls) {
 		r.add(Warning, side.String()+" urls", "if the URL is one node and no load balancer, add "+ethrpc.OneNode+" to it, and otherwise list three",
 			"through one URL that may be a load balancer, nothing can be told of old blocks, so reading a long history or catching up after an outage stops")
 	}
 	for i, url := range settings.urls {
-		nodes := ethrpc.Dial(deployment.End(side).ChainID, url)
-		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: deployment.End(side)}, ledgerSettings: settings, side: side, nodes: nodes}
-		e.contract = deploy.At(ethrpc.NewQuorum(nodes), deployment, side)
+		nodes := ethrpc.Dial(route.End(side).ChainID, url)
+		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: route.End(side)}, ledgerSettings: settings, side: side, table: table, nodes: nodes}
+		e.contract = deploy.At(ethrpc.NewQuorum(nodes), route.Deployment, side)
 		label := side.String()
 		if len(settings.urls) > 1 {
 			label = fmt.Sprint(label, " ", i+1)
@@ -68,7 +73,7 @@ func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment
 func (r *Report) checkHead(ctx context.Context, e *ledgerView, subject string) bool {
 	var err error
 	e.head, err = e.RPC.Head(ctx)
-	if r.fault(subject, err, fmt.Sprintf("start a node of chain %d, let it finish syncing, and give its JSON-RPC URL under [%s]", e.ChainID, e.side)) {
+	if r.fault(subject, err, fmt.Sprintf("start a node of chain %d, let it finish syncing, and give its JSON-RPC URL under [%s]", e.ChainID, e.table)) {
 		return false
 	}
 	e.age = time.Since(time.Unix(int64(e.head.Time), 0))

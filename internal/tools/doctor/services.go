@@ -25,13 +25,13 @@ const batchesToAfford = 20
 // Signer examines a signer's configuration file.
 func Signer(ctx context.Context, path string) Report {
 	config, err := signer.LoadConfig(path)
-	own := func(node signer.NodeConfig) ledgerSettings {
-		return ledgerSettings{urls: node.URLs, maxHeadAge: node.MaxHeadAge.Duration, skew: usualSkew}
+	own := func(node signer.NodeConfig) routeSettings {
+		return routeSettings{ledgerSettings: ledgerSettings{urls: node.URLs, maxHeadAge: node.MaxHeadAge.Duration, skew: usualSkew}}
 	}
 	return target{
 		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: signs,
-		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle)},
-		public:  &listener{config.Listen, config.TLS}, ops: config.Ops,
+		home: own(config.Ashgrove).ledgerSettings, brindle: own(config.Brindle), routes: settingsOf(config.Routes, own),
+		public: &listener{config.Listen, config.TLS}, ops: config.Ops,
 	}.check(ctx, err)
 }
 
@@ -43,8 +43,8 @@ func Coordinator(ctx context.Context, path string) Report {
 	}
 	return target{
 		deployment: config.Deployment, key: &config.Key, role: delivers, ops: config.Ops,
-		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
-		feeds:   config.Signers, feedsCA: config.SignersCA,
+		home: paying(config.Ashgrove), brindle: routeSettings{ledgerSettings: paying(config.Brindle)},
+		feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
 }
 
@@ -71,9 +71,12 @@ func Monitor(ctx context.Context, path string) Report {
 			},
 		}
 	}
+	route := func(r monitor.RouteConfig) routeSettings {
+		return routeSettings{ledgerSettings: own(r.LedgerConfig), key: r.Key}
+	}
 	return target{
-		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: pauses,
-		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle.LedgerConfig)}, ops: config.Ops,
+		deployment: config.Deployment, dataDir: config.DataDir, ops: config.Ops, key: &config.Key, hasKeyForEachRoute: true, role: pauses,
+		home: own(config.Ashgrove), brindle: route(config.Brindle), routes: settingsOf(config.Routes, route),
 	}.check(ctx, err)
 }
 
@@ -85,8 +88,8 @@ func API(ctx context.Context, path string) Report {
 	}
 	report := target{
 		deployment: config.Deployment, dataDir: config.DataDir,
-		ledgers: [2]ledgerSettings{reading(config.Ashgrove), reading(config.Brindle)},
-		public:  &listener{config.Listen, config.TLS}, ops: config.Ops,
+		home: reading(config.Ashgrove), brindle: routeSettings{ledgerSettings: reading(config.Brindle)},
+		public: &listener{config.Listen, config.TLS}, ops: config.Ops,
 		feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
 	if err == nil {

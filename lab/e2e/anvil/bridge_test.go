@@ -197,7 +197,7 @@ func (w *world) replaceTwoSigners() {
 func (w *world) pause() {
 	alice, admin := w.parties["alice"], w.parties["admin"]
 	for _, l := range []*ledger{w.ashgrove, w.brindle} {
-		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q} 0`, l.name))
+		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q,route="brindle"} 0`, l.name))
 	}
 	// A dollar leaves the Escrow behind the bridge's back, as only a token's issuer could arrange.
 	w.ashgrove.do("anvil_impersonateAccount", w.ashgrove.Custodian)
@@ -234,7 +234,7 @@ func (w *world) audit() {
 func (w *world) awaitPause() {
 	w.t.Helper()
 	for _, l := range []*ledger{w.ashgrove, w.brindle} {
-		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_paused{ledger=%q} 1`, l.name))
+		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_paused{ledger=%q,route="brindle"} 1`, l.name))
 	}
 }
 

@@ -234,7 +234,7 @@ func (w *takeover) useTheNewBridge() {
 func (w *takeover) checkCalm() {
 	w.newAs("admin").expect(0, "Sound", "audit", "--full")
 	for side, l := range []*ledger{w.ashgrove, w.brindle} {
-		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q} 0`, l.name))
+		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q,route="brindle"} 0`, l.name))
 		for _, name := range []string{"monitor", "temporary-monitor"} {
 			if sent := l.number("eth_getTransactionCount", w.parties[name].account, "pending"); sent != 0 {
 				w.t.Errorf("%s has sent %d transactions on %s", name, sent, protocol.Side(side))
