@@ -32,8 +32,12 @@ type End struct {
 	Custodian common.Address `toml:"custodian,omitzero" json:"custodian,omitzero"`
 	Reader    common.Address `toml:"reader,omitzero"    json:"reader,omitzero"`
 	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
-	// Delivery is the module that runs Bridge's deliveries. The ends of commit 47ddc915 and before have none.
-	Delivery common.Address `toml:"delivery,omitzero" json:"-"`
+	// Modules are the code to which Bridge passes calls, in the order of its Parts. Rows, Fills (on Brindle) and the Forwarder
+	// (on Ashgrove) are the records that they need, which outlive every move. The ends of commit 47ddc915 and before have none.
+	Modules   []common.Address `toml:"modules,omitempty" json:"modules,omitempty"`
+	Rows      common.Address   `toml:"rows,omitzero"      json:"rows,omitzero"`
+	Fills     common.Address   `toml:"fills,omitzero"     json:"fills,omitzero"`
+	Forwarder common.Address   `toml:"forwarder,omitzero" json:"forwarder,omitzero"`
 	// Governance, References and Slot are named only so that nothing is sent to them. A file of commit 530cbd75 lacks them.
 	Governance common.Address `toml:"governance,omitzero" json:"governance,omitzero"`
 	References common.Address `toml:"references,omitzero" json:"references,omitzero"`
@@ -59,7 +63,7 @@ func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.B
 
 // Helpers lists the contracts around the ends, but for the custodian. Both ends are created with them as dead ends.
 func (e End) Helpers() []common.Address {
-	all := append([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot, e.Delivery}, e.EarlierHelpers...)
+	all := slices.Concat([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot, e.Rows, e.Fills, e.Forwarder}, e.Modules, e.EarlierHelpers)
 	return slices.DeleteFunc(all, func(helper common.Address) bool { return helper == common.Address{} })
 }
 

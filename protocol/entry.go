@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
+	"unique"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -48,24 +49,68 @@ const (
 	Deposit Kind = 1 + iota
 	Burn
 	Refund
+	FastDeposit   // a deposit that is offered to fillers
+	OnwardBurn    // a burn whose dollars go on to another route's ledger
+	OnwardDeposit // the second leg of one, whose refund goes to the burn's refund address
 )
 
 func (k Kind) String() string {
-	if k < Deposit || k > Refund {
+	if k < Deposit || k > OnwardDeposit {
 		return fmt.Sprintf("kind(%d)", uint8(k))
 	}
-	return [...]string{Deposit: "deposit", Burn: "burn", Refund: "refund"}[k]
+	return [...]string{
+		Deposit: "deposit", Burn: "burn", Refund: "refund", FastDeposit: "fast deposit", OnwardBurn: "onward burn", OnwardDeposit: "onward deposit",
+	}[k]
 }
 
-// Entry is one transfer as an outbox records it.
+// IsDeposit reports whether the entry locked dollars, and asks for a mint.
+func (k Kind) IsDeposit() bool { return k == Deposit || k == FastDeposit || k == OnwardDeposit }
+
+// IsBurn reports whether the entry burned tokens.
+func (k Kind) IsBurn() bool { return k == Burn || k == OnwardBurn }
+
+// IsOnward reports whether the entry is a leg of an onward transfer.
+func (k Kind) IsOnward() bool { return k == OnwardBurn || k == OnwardDeposit }
+
+// Entry is one transfer as an outbox records it. A fast deposit's Sender and Detail are a hash of its lot, so read
+// them through RefundTo and Deadline.
 type Entry struct {
 	Kind Kind
-	// Sender is a deposit's depositor, or the recipient that a refund's deposit skipped. It is zero for a burn.
+	// Sender is a deposit's depositor, an onward transfer's refund address, or the recipient that a refund's deposit skipped.
+	// It is zero for a burn.
 	Sender    common.Address
 	Recipient common.Address
 	Amount    Amount
-	// Detail is a deposit's deadline in Unix seconds, a refund's deposit number, or zero for a burn.
+	// Detail is a deposit's deadline in Unix seconds, a refund's deposit number, an onward burn's last chain, or zero for a burn.
 	Detail uint64
+
+	lot unique.Handle[Lot] // Equal lots have equal handles, so entries stay comparable.
+}
+
+// RefundTo is Sender for every kind: for a fast deposit it is the depositor, or zero if the entry lacks its lot.
+func (e Entry) RefundTo() common.Address {
+	if lot, _ := e.Lot(); e.Kind == FastDeposit {
+		return lot.Sender
+	}
+	return e.Sender
+}
+
+// Deadline is the last time at which a deposit of any kind is minted, in Unix seconds. It is zero for any other entry, and
+// for a fast deposit that lacks its lot.
+func (e Entry) Deadline() uint64 {
+	if e.Kind == Deposit || e.Kind == OnwardDeposit {
+		return e.Detail
+	}
+	lot, _ := e.Lot()
+	return lot.Deadline
+}
+
+// LastChain is the chain ID of the ledger that an onward burn goes to. It is zero for any other entry.
+func (e Entry) LastChain() uint64 {
+	if e.Kind == OnwardBurn {
+		return e.Detail
+	}
+	return 0
 }
 
 // A packed entry is a header and a payment. These are their sizes in bytes.
@@ -88,9 +133,29 @@ func (e Entry) AppendHeader(to []byte) []byte {
 	return AppendUint40(append(append(to, byte(e.Kind)), e.Sender[:]...), e.Detail)
 }
 
-// SameHeader reports whether two entries can share a segment.
+// SameHeader reports whether two entries have one header.
 func (e Entry) SameHeader(other Entry) bool {
 	return e.Kind == other.Kind && e.Sender == other.Sender && e.Detail == other.Detail
+}
+
+// SharesSegment reports whether two entries can be delivered in one segment. Onward burns have their senders in its items.
+func (e Entry) SharesSegment(other Entry) bool {
+	return e.Kind == other.Kind && e.Detail == other.Detail && (e.Sender == other.Sender || e.Kind == OnwardBurn)
+}
+
+// Payment is an amount for a recipient.
+type Payment struct {
+	Recipient common.Address
+	Amount    Amount
+}
+
+// PackPayments returns payments as the contracts take them.
+func PackPayments(payments []Payment) []byte {
+	packed := make([]byte, 0, len(payments)*PaymentSize)
+	for _, payment := range payments {
+		packed = AppendPayment(packed, payment.Recipient, payment.Amount)
+	}
+	return packed
 }
 
 // AppendPayment appends a payment's packed form.

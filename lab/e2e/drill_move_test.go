@@ -127,13 +127,15 @@ func TestDrillOfAMoveWhilePausedAndUnableToPay(t *testing.T) {
 func TestABridgeOfAnotherReleaseCanMove(t *testing.T) {
 	d := &drill{world: start(t, network.Options{Shape: withoutCoordinator, Wallets: 4})}
 	deployer, accounts := network.WalletKey(1), d.net.Accounts
-	layout := bridge.Layout{Deployer: accounts[deployer], Parts: bridge.AllParts}
+	layoutOn := func(side protocol.Side) bridge.Layout {
+		return bridge.Layout{Deployer: accounts[deployer], Parts: bridge.AllParts(side)}
+	}
 	first := protocol.Deployment{
-		Ashgrove: layout.End(protocol.End{ChainID: deployed.Ashgrove.ChainID, Token: deployed.Ashgrove.Token}),
-		Brindle:  layout.End(protocol.End{ChainID: deployed.Brindle.ChainID}),
+		Ashgrove: layoutOn(protocol.Ashgrove).End(protocol.End{ChainID: deployed.Ashgrove.ChainID, Token: deployed.Ashgrove.Token}),
+		Brindle:  layoutOn(protocol.Brindle).End(protocol.End{ChainID: deployed.Brindle.ChainID}),
 	}
 	for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &first.Ashgrove, protocol.Brindle: &first.Brindle} {
-		settings := evmtest.Settings(side, accounts[network.AdminKey], d.status(deployed.End(side)).Signers)
+		layout, settings := layoutOn(side), evmtest.Settings(side, accounts[network.AdminKey], d.status(deployed.End(side)).Signers)
 		settings.Executors, settings.Confirmations = true, [3]uint32{2, 3, 4}
 		for _, part := range layout.Parts {
 			end.DeployedAt = d.create(deployer, side, otherBuild(settings.Creation(part, layout, first.Leg(side.Outbound())).Input()))
@@ -179,11 +181,16 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 		}},
 	} {
 		deployer := network.WalletKey(n + 1)
-		layout := bridge.Layout{Deployer: w.net.Accounts[deployer], Parts: []bridge.Part{bridge.ReaderPart, bridge.SponsorPart, bridge.DeliveryPart, bridge.EndPart}}
-		successor := protocol.Deployment{Ashgrove: layout.End(deployed.Ashgrove), Brindle: layout.End(deployed.Brindle)}
-		for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &successor.Ashgrove, protocol.Brindle: &successor.Brindle} {
+		plan := func(side protocol.Side) (bridge.Settings, bridge.Layout) {
 			settings := bridge.DefaultSettings(side)
 			settings.Inherited, settings.FeeRecipient = w.status(deployed.End(side)).Contracts, common.HexToAddress(somebody)
+			return settings, bridge.Layout{Deployer: w.net.Accounts[deployer], Parts: settings.Parts(side, deployed.End(side))}
+		}
+		_, onAshgrove := plan(protocol.Ashgrove)
+		_, onBrindle := plan(protocol.Brindle)
+		successor := protocol.Deployment{Ashgrove: onAshgrove.End(deployed.Ashgrove), Brindle: onBrindle.End(deployed.Brindle)}
+		for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &successor.Ashgrove, protocol.Brindle: &successor.Brindle} {
+			settings, layout := plan(side)
 			for _, part := range layout.Parts {
 				code := settings.Creation(part, layout, successor.Leg(side.Outbound())).Input()
 				if side == protocol.Brindle && part == c.part {

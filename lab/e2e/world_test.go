@@ -283,7 +283,7 @@ func contractWith(on protocol.Side, data []byte) common.Address {
 		bridge.EndPart: [...]abi.ABI{vault.GetABI(), minter.GetABI()}[on], bridge.CustodianPart: [...]abi.ABI{bridge.Escrow.GetABI(), bridge.Mint.GetABI()}[on],
 		bridge.InboxPart: bridge.Inbox.GetABI(), bridge.SlotPart: bridge.Slot.GetABI(), bridge.GovernancePart: bridge.Governance.GetABI(),
 	}
-	for _, part := range slices.Backward(bridge.AllParts) {
+	for _, part := range slices.Backward(bridge.AllParts(on)) {
 		if _, err := new(abis[part]).MethodById(data); err == nil {
 			return genesis.Address(on, part)
 		}

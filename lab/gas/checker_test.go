@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/checker"
@@ -63,15 +64,12 @@ func newRehearsal(t *testing.T) *rehearsal {
 	r.cedarMint = &end{Chain: evmtest.NewChain(cedarID, new(began)), End: route.Destination, route: route, cursors: route.Origin(), keys: r.vault.keys}
 	settings := evmtest.Settings(protocol.Brindle, user, evmtest.Addresses(r.vault.keys...))
 	must.NoError(t, r.cedarMint.Deploy(r.cedarVault.route, evmtest.Key("cedar").Address(), issuer, settings))
-	r.cedarMint.moveToWhole()
 	r.cedarMint.refuse(holder(9))
-	r.vault.moveToWhole(routeTo(r.cedarVault))
-	r.minter.moveToWhole()
 	r.vault.as(issuer, tokenABI.PackMint(user, big.NewInt(1_000*int64(protocol.Unit))))
 	for _, ends := range [][2]*end{{r.vault, r.minter}, {r.cedarVault, r.cedarMint}} {
 		setup := checker.Setup{ChainID: ends[1].ChainID}
 		for side, e := range ends {
-			setup.Contracts[side] = checker.Contracts{End: e.Bridge, Inbox: e.Inbox, Custodian: e.Custodian, Token: e.Token, Forwarder: e.parts.Forwarder}
+			setup.Contracts[side] = checker.Contracts{End: e.Bridge, Inbox: e.Inbox, Custodian: e.Custodian, Token: e.Token, Forwarder: e.Forwarder}
 			setup.Caps[side] = checker.Caps{Daily: 1 << 50, Burst: 1 << 50, RefillSeconds: 1}
 		}
 		r.setups = append(r.setups, setup)
@@ -118,22 +116,10 @@ func (r *rehearsal) send(from *end, like scenario.Transfer, recipients []common.
 
 // queuedBy returns the entries that an end queued in the last block.
 func queuedBy(e *end) (entries []protocol.Entry) {
-	for _, log := range e.Tip().Logs {
-		queued, err := vaultABI.UnpackQueuedEvent(&log)
-		if err != nil || log.Address != e.Bridge {
-			continue
-		}
-		count := int(queued.Head[27])
-		for i := range count {
-			payment := queued.Items[25*i:]
-			entry := protocol.Entry{
-				Kind: protocol.Kind(queued.Head[0]), Sender: common.Address(queued.Head[1:]), Detail: protocol.Uint40(queued.Head[21:]),
-				Recipient: common.Address(payment), Amount: protocol.Amount(protocol.Uint40(payment[20:])),
-			}
-			if entry.Sender == (common.Address{}) {
-				entry.Sender = common.Address(queued.Items[25*count+29*i:])
-			}
-			entries = append(entries, entry)
+	logs := slices.DeleteFunc(slices.Clone(e.Tip().Logs), func(log types.Log) bool { return log.Address != e.Bridge })
+	for _, run := range must.Get(bridge.Bridge{End: e.End}.ParseRuns(logs)) {
+		if run.Notes != nil {
+			entries = append(entries, run.Entries...)
 		}
 	}
 	return entries
@@ -152,40 +138,34 @@ func (r *rehearsal) fillAndRepay() {
 	r.minter.deliver(deposit, threshold)
 	r.note("")
 
-	lot := bindings.IFillingLot{Sender: user, Ref: series.Ref(r.vault.numbers[0]), Offer: offer, First: 7, LeftOut: new(big.Int)}
+	lot := bridge.LotFill{Sender: user, Ref: series.Ref(r.vault.numbers[0]), Offer: offer, First: 7}
 	fast := r.send(r.vault, scenario.Transfer{IsFast: true}, []common.Address{holder(1), holder(2)}, func(b bindings.Batch) []byte {
-		lot.Payments = b.Groups[0].Payments
-		return vaultABI.PackDepositFast(0, offer, b)
+		return vaultABI.PackDepositFast(0, bridge.PackOffer(offer), b)
 	})
-	var table []byte
-	for _, log := range r.vault.Tip().Logs {
-		if offered, err := vaultABI.UnpackOfferedEvent(&log); err == nil {
-			table = slices.Concat(offered.Terms[:], offered.Lot[:])
-		}
+	for _, entry := range fast {
+		lot.Payments = append(lot.Payments, protocol.Payment{Recipient: entry.Recipient, Amount: entry.Amount})
 	}
-	r.minter.call(r.minter.Bridge, minterABI.PackFill(0, []bindings.IFillingLot{lot}))
+	r.minter.call(r.minter.Bridge, bridge.PackFill(0, []bridge.LotFill{lot}))
 	r.note("fill")
 	r.finalize(r.vault)
-	attestations, runs := r.minter.attest(fast, protocol.AppendSegments(nil, fast, nil))
-	r.minter.call(r.minter.Bridge, minterABI.PackDeliverLots(attestations, runs, table))
+	r.minter.deliver(fast, threshold)
 	r.note("repayment")
 }
 
 // hold burns onward to Cedar, and returns the parcels that the Forwarder then holds.
-func (r *rehearsal) hold(name string, recipients ...common.Address) []bindings.IForwarderParcel {
+func (r *rehearsal) hold(name string, recipients ...common.Address) []protocol.Parcel {
 	burns := r.send(r.minter, scenario.Transfer{IsOnward: true, OnwardTo: 1}, recipients, func(b bindings.Batch) []byte {
 		return minterABI.PackBurnOnward(big.NewInt(cedarID), common.Address{}, b)
 	})
 	r.finalize(r.minter)
-	attestations, runs := r.vault.attest(burns, onwardSegment(burns))
-	r.vault.call(r.vault.Bridge, vaultABI.PackDeliver(attestations, runs, make([]byte, common.AddressLength)))
+	r.vault.deliver(burns, threshold)
 	r.note(name)
-	return r.vault.heldParcels()
+	return evmtest.Parcels(r.vault.Tip())
 }
 
 // goOnward has one transfer minted on Cedar, one refunded from there, and one given back by the Forwarder.
 func (r *rehearsal) goOnward() {
-	r.vault.call(r.vault.parts.Forwarder, forwarderABI.PackForward(big.NewInt(cedarID), r.hold("hold", holder(3), holder(9))))
+	r.vault.call(r.vault.Forwarder, bridge.PackForward(cedarID, r.hold("hold", holder(3), holder(9))))
 	r.note("forward")
 	deposits := queuedBy(r.cedarVault)
 	r.finalize(r.vault)
@@ -199,7 +179,7 @@ func (r *rehearsal) goOnward() {
 
 	late := r.hold("", holder(4))
 	r.vault.Wait(3_601)
-	r.vault.call(r.vault.parts.Forwarder, forwarderABI.PackGiveBack(late[0], common.Big1))
+	r.vault.call(r.vault.Forwarder, bridge.PackGiveBack(late[0], common.Big1))
 	r.note("return")
 }
 
@@ -256,7 +236,7 @@ func (r *rehearsal) mintedAnyway(repayment []*types.Log) (logs []*types.Log) {
 		if log.Address == r.minter.Token {
 			for _, recipient := range []common.Address{holder(1), holder(2)} {
 				topics := []common.Hash{log.Topics[0], {}, common.BytesToHash(recipient[:])}
-				logs = append(logs, &types.Log{Address: log.Address, Topics: topics, Data: word(100 * scenario.Unit)})
+				logs = append(logs, &types.Log{Address: log.Address, Topics: topics, Data: common.BigToHash(big.NewInt(int64(100 * scenario.Unit))).Bytes()})
 			}
 		} else if _, err := minterABI.UnpackRepaidEvent(log); err != nil {
 			logs = append(logs, log)
@@ -286,7 +266,7 @@ func TestTheCheckerFollowsRealFillsAndOnwardTransfersAndCatchesPlantedFaults(t *
 		t.Errorf("the legs are %d releases, %d mints and %d refunds", report.Release.Count, cedar.Mint.Count, cedar.Refund.Count)
 	}
 
-	forwarder := r.vault.parts.Forwarder
+	forwarder := r.vault.Forwarder
 	for name, planted := range map[string]struct {
 		plant func(*history)
 		want  checker.Kind

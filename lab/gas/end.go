@@ -33,10 +33,9 @@ const (
 )
 
 var (
-	vaultABI     = bindings.NewVault()
-	minterABI    = bindings.NewMinter()
-	tokenABI     = bindings.NewDollarToken()
-	forwarderABI = bindings.NewForwarder()
+	vaultABI  = bindings.NewVault()
+	minterABI = bindings.NewMinter()
+	tokenABI  = bindings.NewDollarToken()
 
 	user       = evmtest.Key("user").Address()
 	issuer     = evmtest.Key("issuer").Address()
@@ -53,7 +52,6 @@ type end struct {
 	keys    []keys.Key
 	txGas   uint64
 	holders int
-	parts   bindings.Parts         // once it has moved to an end with all of them
 	link    [24]byte               // the user's last
 	numbers [protocol.Lanes]uint64 // the user's next, in a series for each lane
 	err     error
@@ -67,6 +65,8 @@ type setting struct {
 	mintsUSDC bool
 	// release deploys the bridge, unless it is empty.
 	release bridge.Release
+	// hasFewestParts gives the ends no module but that of deliveries, which `trestle deploy` never does.
+	hasFewestParts bool
 }
 
 func (s setting) String() string {
@@ -93,7 +93,12 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 	if e.Release = s.release; s.amsterdam {
 		e.Rules.AmsterdamTime, e.txGas = new(uint64), blockGas
 	}
-	deployment := deployment
+	deployment := evmtest.AsReleased(deployment, s.release)
+	if s.hasFewestParts {
+		for _, end := range []*protocol.End{&deployment.Ashgrove, &deployment.Brindle} {
+			end.Modules, end.Rows, end.Fills, end.Forwarder = end.Modules[:1], common.Address{}, common.Address{}, common.Address{}
+		}
+	}
 	if s.usdc != nil {
 		var txs []thirdparty.Tx
 		deployment.Ashgrove.Token, txs = s.usdc.USDC(issuer, 0)

@@ -200,7 +200,7 @@ func TestTheContractsCanBeCreatedInOneTransaction(t *testing.T) {
 			e := s.newEnd(side.Outbound().Reverse())
 			config := evmtest.Settings(side, user, roles[:19], roles[19:]...)
 			config.Threshold, config.Executors, config.Coordinators = 10, true, roles[:8]
-			layout, both := bridge.Layout{Deployer: user, Nonce: e.Tip().State.GetNonce(user), Parts: config.Parts()}, deployment
+			layout, both := bridge.Layout{Deployer: user, Nonce: e.Tip().State.GetNonce(user), Parts: config.Parts(side, protocol.End{})}, deployment
 			both.Ashgrove, both.Brindle = layout.End(protocol.End{ChainID: ashgroveID, Token: deployment.Ashgrove.Token}), layout.End(protocol.End{ChainID: brindleID})
 			for _, part := range layout.Parts {
 				contract := config.Creation(part, layout, both.Leg(side.Outbound()))

@@ -7,9 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/math"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
@@ -21,23 +19,20 @@ func TestTheCostliestCheckpointOfOnwardBurnsFitsOneTransaction(t *testing.T) {
 			t.Run(fmt.Sprint(s, ", refused: ", isRefused), func(t *testing.T) {
 				t.Parallel()
 				e := s.newEnd(protocol.Payouts)
-				e.moveToWhole()
 				entries, held := make([]protocol.Entry, protocol.DefaultPayoutCheckpointSize), protocol.DefaultPayoutCheckpointSize*remittance
-				var segments []byte
 				for i := range entries {
-					entries[i] = protocol.Entry{Kind: onwardBurn, Sender: holder(i), Detail: uint64(1 + i), Recipient: user, Amount: remittance}
-					if segments = append(segments, onwardSegment(entries[i:i+1])...); isRefused {
+					entries[i] = protocol.Entry{Kind: protocol.OnwardBurn, Sender: holder(i), Detail: uint64(1 + i), Recipient: user, Amount: remittance}
+					if isRefused {
 						e.refuse(holder(i))
 					}
 				}
 				if isRefused {
-					e.refuse(e.parts.Forwarder)
+					e.refuse(e.Forwarder)
 					held = 0
 				}
 
-				attestations, runs := e.attest(entries, segments)
-				t.Log(e.call(e.Bridge, vaultABI.PackDeliver(attestations, runs, make([]byte, common.AddressLength))), "gas")
-				e.expect(e.parts.Forwarder, held)
+				t.Log(e.deliver(entries, threshold), "gas")
+				e.expect(e.Forwarder, held)
 				must.NoError(t, e.err)
 			})
 		}
@@ -51,20 +46,17 @@ func TestTheCostliestCheckpointOfFilledDepositsFitsOneTransaction(t *testing.T) 
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()
 			e := s.newEnd(protocol.Deposits)
-			e.moveToWhole()
 			entries := make([]protocol.Entry, protocol.DefaultDepositCheckpointSize)
 			e.mint(len(entries), len(entries), func(i int) (common.Address, protocol.Amount) { return holder(i), remittance - fee })
-			var table []byte
 			for i := range entries {
-				entries[i] = protocol.Entry{Recipient: user, Amount: remittance}
-				lot, row := lotOf(e.cursors[0].Count+1+uint64(i), entries[i:i+1])
-				table = append(table, row...)
+				first := e.cursors[0].Count + 1 + uint64(i)
+				deposit := fastDeposit(first, protocol.Payment{Recipient: user, Amount: remittance})
+				entries[i] = deposit.Entries(first, validBefore.Uint64())[0]
 				e.as(holder(i), tokenABI.PackApprove(e.Custodian, math.MaxBig256))
-				must.NoError(t, e.Mine(evmtest.Tx{From: holder(i), To: e.Bridge, Data: minterABI.PackFill(0, []bindings.IFillingLot{lot})}))
+				must.NoError(t, e.Mine(deposit.Fill(holder(i), e.Bridge, first)))
 			}
 
-			attestations, runs := e.attest(entries, protocol.AppendSegments(nil, entries, nil))
-			t.Log(e.call(e.Bridge, minterABI.PackDeliverLots(attestations, runs, table)), "gas")
+			t.Log(e.deliver(entries, threshold), "gas")
 			e.expect(holder(len(entries)-1), remittance)
 			must.NoError(t, e.err)
 		})

@@ -18,7 +18,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// This file prices the traffic of lab/scenarios/gateway.toml, with amounts in cents, on ends with every part.
+// This file prices the traffic of lab/scenarios/gateway.toml, with amounts in cents.
 
 const (
 	// second is a second's transfers each way.
@@ -33,14 +33,13 @@ var collector = holder(-1_000_000)
 
 // measureMix takes each figure once the bridge has carried the same before.
 func (s setting) measureMix() (figures, error) {
-	moved := s
-	moved.release = bridge.Release47ddc915
+	moved, bare := s, s
+	moved.release, bare.hasFewestParts = bridge.Release47ddc915, true
 	f, old, fresh, vault := figures{}, moved.usedEnd(protocol.Deposits), s.usedEnd(protocol.Deposits), moved.usedEnd(protocol.Payouts)
-	fewest := s.usedEnd(protocol.Deposits)
+	fewest := bare.usedEnd(protocol.Deposits)
+	old.move()
+	vault.move()
 	cedar := vault.addRoute()
-	old.moveToWhole()
-	fresh.moveToWhole()
-	vault.moveToWhole(routeTo(cedar))
 
 	customers := old.priceMints(f, "moved_mint")
 	old.priceBurns(f, "moved_burn", customers)
@@ -222,7 +221,7 @@ func (e *end) priceDeposits(f figures) {
 	e.as(issuer, tokenABI.PackMint(user, big.NewInt(int64(100_000_000*protocol.Unit))))
 	for range 3 {
 		f["deposit"] = each(e.call(e.Bridge, vaultABI.PackDepositMany(0, e.batchOf(second, t.amount))), second)
-		f["deposit_fast"] = each(e.call(e.Bridge, vaultABI.PackDepositFast(0, offer, e.batchOf(second, t.amount))), second)
+		f["deposit_fast"] = each(e.call(e.Bridge, vaultABI.PackDepositFast(0, bridge.PackOffer(offer), e.batchOf(second, t.amount))), second)
 	}
 }
 

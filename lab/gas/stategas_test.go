@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
@@ -22,25 +23,24 @@ import (
 func TestNoChoiceOfGasTurnsAnOnwardBurnBack(t *testing.T) {
 	for _, s := range []setting{{amsterdam: true}, {amsterdam: true, usdc: thirdparty.ForTest(t)}} {
 		e := s.newEnd(protocol.Payouts)
-		e.moveToWhole()
 		e.timelocked(e.Custodian, bridge.Escrow.PackSetPayoutRules(bindings.IEscrowPayoutRules{Gas: 100_000, Probe: true}))
-		entries := []protocol.Entry{{Kind: onwardBurn, Sender: holder(0), Detail: cedarID, Recipient: holder(1), Amount: protocol.Unit}}
+		entries := []protocol.Entry{{Kind: protocol.OnwardBurn, Sender: holder(0), Detail: cedarID, Recipient: holder(1), Amount: protocol.Unit}}
 		e.as(issuer, tokenABI.PackMint(holder(0), big.NewInt(1)))
-		attestations, runs := e.attest(entries, onwardSegment(entries))
+		delivery := evmtest.Deliver(e.route, 0, e.cursors, e.keys[:threshold], entries...)
 		must.NoError(t, e.err)
 
 		var delivered int
 		for stateGas := uint64(0); stateGas < 1_500_000; stateGas += 50_000 {
 			attempt := *e
 			attempt.Chain, attempt.txGas = e.Clone(new(time.Unix(1_800_000_000, 0))), params.MaxTxGas+stateGas
-			if attempt.call(e.Bridge, vaultABI.PackDeliver(attestations, runs, make([]byte, common.AddressLength))); attempt.err != nil {
+			if attempt.call(e.Bridge, delivery); attempt.err != nil {
 				if !strings.Contains(bridge.Explain(attempt.err).Error(), "PayoutNeedsStateGas") {
 					t.Fatalf("%s, with %d of state gas: %v", s, stateGas, bridge.Explain(attempt.err))
 				}
 				continue
 			}
 			delivered++
-			if attempt.expect(e.parts.Forwarder, protocol.Unit); attempt.err != nil {
+			if attempt.expect(e.Forwarder, protocol.Unit); attempt.err != nil {
 				t.Fatalf("%s, with %d of state gas: %v", s, stateGas, attempt.err)
 			}
 		}

@@ -130,7 +130,7 @@ func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.Ge
 	ledger := evmtest.NewChain(end.ChainID, new(time.Unix(0, 0)))
 	ledger.Release = s.Release
 	for _, spec := range routes {
-		deployment := spec.route().Deployment()
+		deployment := evmtest.AsReleased(spec.route().Deployment(), s.Release)
 		if err := ledger.Deploy(deployment.Leg(chain.Outbound()), spec.route().deployer(), s.parties().Issuer, spec.settings(chain), setup...); err != nil {
 			return nil, err
 		}
@@ -213,6 +213,11 @@ func (s Spec) settings(chain protocol.Side) bridge.Settings {
 	settings.OneDeliveryPerBlock = chain == protocol.Brindle && s.Schedule.Scenario.Ledger(chain).TakesOneUpdate()
 	for lane, depth := range s.Schedule.Scenario.Ledger(chain).Confirmations {
 		settings.Confirmations[lane] = uint32(depth)
+	}
+	for _, other := range s.on(chain) {
+		if to := other.route().Deployment(); other.route() != s.route() {
+			settings.Routes = append(settings.Routes, bridge.RouteTo(to))
+		}
 	}
 	return settings
 }

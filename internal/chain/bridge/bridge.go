@@ -31,6 +31,9 @@ var (
 	Slot       = bindings.NewSlot()
 	Sponsor    = bindings.NewSponsor()
 	Reader     = bindings.NewReader()
+	Rows       = bindings.NewRows()
+	Fills      = bindings.NewFills()
+	Forwarder  = bindings.NewForwarder()
 )
 
 // ErrOtherContract marks a reply that the contract which was meant would not give. The request itself has not failed.

@@ -45,7 +45,7 @@ var dollarArguments = []string{"daily", "burst", "minimum", "amount", "total", "
 // argument reads "name=value". A repair's plan is too long to read, so it is left out.
 func DescribeCall(data []byte) (function string, arguments []string, err error) {
 	for _, contract := range []abi.ABI{
-		Endpoint.GetABI(), Minter.GetABI(), Governance.GetABI(), Inbox.GetABI(), Escrow.GetABI(), Mint.GetABI(), Slot.GetABI(),
+		Endpoint.GetABI(), Minter.GetABI(), Governance.GetABI(), Inbox.GetABI(), Escrow.GetABI(), Mint.GetABI(), Slot.GetABI(), Forwarder.GetABI(),
 	} {
 		method, err := contract.MethodById(data)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Consumption is what a Delivered event says without any other log. Its Run has no Results, and at the Vault it lacks
+// Consumption is what a Delivered event says without any other log. Its Run has no Results and no lots, and at the Vault it lacks
 // Entries and End.Hash too.
 type Consumption struct {
 	Run
@@ -25,7 +25,7 @@ func (b Bridge) ParseConsumption(log *types.Log) (c Consumption, _ error) {
 	w := &words{data: log.Data}
 	voided, uncredited, table, segments := w.word(4).Big(), w.word(5).Big(), w.word(6), w.bytes(7)
 	var rows []byte
-	if table != (common.Hash{}) {
+	if !b.tookPayments(table) {
 		rows = blankTable
 	}
 	entries, err := protocol.UnpackSegments(segments, rows)

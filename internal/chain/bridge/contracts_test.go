@@ -153,7 +153,7 @@ func TestALaneIsReadAcrossAMoveAndOnlyWithTheNewFile(t *testing.T) {
 	l.deliver(burnTo(alice))
 	settings := evmtest.Settings(l.side, admin, nil)
 	settings.Inherited = l.status().Contracts
-	layout, next := bridge.Layout{Deployer: common.Address{0xde}, Parts: settings.Parts()}, deployment
+	layout, next := bridge.Layout{Deployer: common.Address{0xde}, Parts: settings.Parts(l.side, deployment.Ashgrove)}, deployment
 	next.Ashgrove = layout.End(deployment.Ashgrove)
 	before := l.Tip().Hash
 	for _, part := range layout.Parts {

@@ -28,20 +28,47 @@ const (
 	ReferencesPart
 	SlotPart
 	CustodianPart
-	DeliveryPart // the end's module Payouts or Mints
+	RowsPart
+	FillsPart     // on Brindle
+	ForwarderPart // on Ashgrove
+	DeliveryPart  // the first of the end's modules
+	OrdersPart
+	BatchesPart
+	OnwardPart
+	FillingPart // on Brindle
 	EndPart
 )
 
-// AllParts lists them.
-var AllParts = []Part{AdminPart, GuardianPart, ReaderPart, SponsorPart, GovernancePart, InboxPart, ReferencesPart, SlotPart, CustodianPart, DeliveryPart, EndPart}
+// AllParts lists those that one side can have.
+func AllParts(side protocol.Side) (parts []Part) {
+	for part := range EndPart + 1 {
+		if !slices.Contains([...][]Part{protocol.Ashgrove: {FillsPart, FillingPart}, protocol.Brindle: {ForwarderPart}}[side], part) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
 
-// Parts lists the contracts that these settings need. A successor has a Reader and a Sponsor of its own, so that
-// their code can be compared with that of the release which deploys it.
-func (s Settings) Parts() []Part {
+// IsModuleOrRecord reports whether the ends of commit 47ddc915 and before lack the part.
+func (p Part) IsModuleOrRecord() bool { return RowsPart <= p && p < EndPart }
+
+// In returns the address that a deployment file gives a module or a record, or zero.
+func (p Part) In(end protocol.End) common.Address {
+	if i := int(p - DeliveryPart); 0 <= i && i < len(end.Modules) {
+		return end.Modules[i]
+	}
+	return map[Part]common.Address{RowsPart: end.Rows, FillsPart: end.Fills, ForwarderPart: end.Forwarder}[p]
+}
+
+// Parts lists the contracts that these settings need on one side, beside the records of the end before. A successor has a
+// Reader and a Sponsor of its own, so that their code can be compared with that of the release which deploys it.
+func (s Settings) Parts(side protocol.Side, before protocol.End) []Part {
 	var none common.Address
 	isFirst := s.Inherited.Custodian == none
-	return slices.DeleteFunc(slices.Clone(AllParts), func(part Part) bool {
+	return slices.DeleteFunc(AllParts(side), func(part Part) bool {
 		switch part {
+		case RowsPart, FillsPart, ForwarderPart:
+			return part.In(before) != none
 		case AdminPart, GuardianPart:
 			return !isFirst || !s.Executors
 		case GovernancePart:
@@ -79,7 +106,12 @@ func (l Layout) Address(part Part) common.Address {
 // the predecessor's entry. For a new bridge it has the chain and the token, which is zero for a new BackedToken.
 func (l Layout) End(before protocol.End) protocol.End {
 	end := before
-	end.Bridge, end.Delivery, end.CreatedIn = l.Address(EndPart), l.Address(DeliveryPart), nil
+	end.Bridge, end.Modules, end.CreatedIn = l.Address(EndPart), nil, nil
+	for part := DeliveryPart; part < EndPart && slices.Contains(l.Parts, part); part++ {
+		end.Modules = append(end.Modules, l.Address(part))
+	}
+	end.Rows, end.Fills = cmp.Or(l.Address(RowsPart), end.Rows), cmp.Or(l.Address(FillsPart), end.Fills)
+	end.Forwarder = cmp.Or(l.Address(ForwarderPart), end.Forwarder)
 	end.Reader, end.Sponsor = cmp.Or(l.Address(ReaderPart), end.Reader), cmp.Or(l.Address(SponsorPart), end.Sponsor)
 	end.Governance, end.References = cmp.Or(l.Address(GovernancePart), end.Governance), cmp.Or(l.Address(ReferencesPart), end.References)
 	end.Slot = cmp.Or(l.Address(SlotPart), end.Slot)
@@ -152,21 +184,41 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Leg) Creation 
 		return creation("Slot", &bindings.SlotMetaData, Slot.PackConstructor(route.Source.Inbox, s.Coordinators))
 	case CustodianPart:
 		return s.custodian(l, route)
-	case DeliveryPart:
-		return s.endOrModule([...]string{"Payouts", "Mints"}[side], [...]*bind.MetaData{&bindings.PayoutsMetaData, &bindings.MintsMetaData}[side], l, route)
+	case RowsPart:
+		return creation("Rows", &bindings.RowsMetaData, Rows.PackConstructor(route.Source.Inbox))
+	case FillsPart:
+		return creation("Fills", &bindings.FillsMetaData, Fills.PackConstructor(route.Source.Inbox))
+	case ForwarderPart:
+		// SECURITY: nothing lists a Forwarder's routes, so all of its arguments are compared.
+		arguments := Forwarder.PackConstructor(route.Source.Inbox, route.Source.Token, s.Routes)
+		return creation("Forwarder", &bindings.ForwarderMetaData, arguments).storingRoute(len(arguments) / common.HashLength)
 	default:
-		return s.endOrModule(side.Contract(), [...]*bind.MetaData{&bindings.VaultMetaData, &bindings.MinterMetaData}[side], l, route)
+		return s.endOrModule(endsAndModules[part][side], l, route)
 	}
 }
 
+type named struct {
+	name     string
+	contract *bind.MetaData
+}
+
+var endsAndModules = map[Part][2]named{
+	DeliveryPart: {{"Payouts", &bindings.PayoutsMetaData}, {"Mints", &bindings.MintsMetaData}},
+	OrdersPart:   {{"DepositOrders", &bindings.DepositOrdersMetaData}, {"BurnOrders", &bindings.BurnOrdersMetaData}},
+	BatchesPart:  {{"DepositBatches", &bindings.DepositBatchesMetaData}, {"BurnRows", &bindings.BurnRowsMetaData}},
+	OnwardPart:   {{"OnwardDeposits", &bindings.OnwardDepositsMetaData}, {"OnwardBurns", &bindings.OnwardBurnsMetaData}},
+	FillingPart:  {protocol.Brindle: {"Filling", &bindings.FillingMetaData}},
+	EndPart:      {{"Vault", &bindings.VaultMetaData}, {"Minter", &bindings.MinterMetaData}},
+}
+
 // endOrModule gives an end and its modules the same arguments.
-//
-// The optional parts are left out, so the end refuses orders with fees, fills, rows and onward transfers, which the services
-// cannot yet read. Give them once the services can: see journal/new-ends.md.
-func (s Settings) endOrModule(name string, contract *bind.MetaData, l Addresses, route protocol.Leg) Creation {
-	helpers := slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
-	parts := bindings.Parts{End: route.Source.Bridge, Delivery: route.Source.Delivery}
-	c := creation(name, contract, Endpoint.PackConstructor(s.config(l, route), helpers, parts)).storingRoute(endRouteWords)
+func (s Settings) endOrModule(which named, l Addresses, route protocol.Leg) Creation {
+	end, helpers := route.Source, slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
+	parts := bindings.Parts{
+		End: end.Bridge, Delivery: DeliveryPart.In(end), Orders: OrdersPart.In(end), Batches: BatchesPart.In(end), Onward: OnwardPart.In(end),
+		Filling: FillingPart.In(end), Rows: end.Rows, Fills: end.Fills, Forwarder: end.Forwarder,
+	}
+	c := creation(which.name, which.contract, Endpoint.PackConstructor(s.config(l, route), helpers, parts)).storingRoute(endRouteWords)
 	c.helperWords = 2 + partsWords + len(helpers) // The list's offset comes before the parts, and its length after them.
 	return c
 }

@@ -20,7 +20,7 @@ type LaneDelivery struct {
 }
 
 // PackDeliver returns the calldata of a delivery to one side. At the Vault, the entries may have at most
-// protocol.MaxRows recipients.
+// protocol.MaxRows recipients. At the Minter, fast deposits must have their lots.
 func PackDeliver(to protocol.Side, attestations []Attestation, lanes [protocol.Lanes]LaneDelivery) []byte {
 	packed := make([]bindings.IDeliveryAttestation, len(attestations))
 	for i, attestation := range attestations {
@@ -30,16 +30,21 @@ func PackDeliver(to protocol.Side, attestations []Attestation, lanes [protocol.L
 	if to == protocol.Ashgrove {
 		table = new(protocol.Table)
 	}
+	var lots []byte
 	var runs [protocol.Lanes]bindings.IDeliveryRun
 	for i, lane := range lanes {
 		runs[i] = bindings.IDeliveryRun{
 			Attestation: lane.Attestation, Start: lane.Start, Limit: lane.Limit, Segments: protocol.AppendSegments(nil, lane.Entries, table),
 		}
+		lots = protocol.AppendLots(lots, lane.Entries)
 	}
-	if table == nil {
-		return Minter.PackDeliver(packed, runs)
+	switch {
+	case table != nil:
+		return Endpoint.PackDeliver(packed, runs, table.Bytes())
+	case lots != nil:
+		return Minter.PackDeliverLots(packed, runs, lots)
 	}
-	return Endpoint.PackDeliver(packed, runs, table.Bytes())
+	return Minter.PackDeliver(packed, runs)
 }
 
 // PackClaimRoom encodes the call by which the Vault keeps room for a lane's entries up to a checkpoint.

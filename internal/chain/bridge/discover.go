@@ -45,6 +45,11 @@ func Discover(ctx context.Context, urls []string, bridge common.Address) (protoc
 		return protocol.End{}, err
 	}
 	end := protocol.End{ChainID: uint64(chainID), Bridge: bridge, Token: found[0], Inbox: found[1], Custodian: found[2]}
+	parts, err := PartsOf(ctx, nodes, bridge, head.Hash)
+	if err != nil {
+		return protocol.End{}, err
+	}
+	end.Rows, end.Fills, end.Forwarder = parts.Rows, parts.Fills, parts.Forwarder
 	for before := found[3]; before != (common.Address{}) && !slices.Contains(end.Earlier, before); {
 		if _, err = address(before, Endpoint.PackInbox()); ethrpc.IsRevert(err) { // Only an end of version 1 has no inbox.
 			end.Version1 = before

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,7 +18,7 @@ func TestOneNodeOfThreeCannotNameAnotherToken(t *testing.T) {
 			var request struct{ Method string }
 			_ = json.NewDecoder(r.Body).Decode(&request)
 			_ = json.NewEncoder(w).Encode(map[string]any{"result": map[string]any{
-				"eth_chainId": "0x1", "eth_syncing": false, "eth_call": common.BytesToHash(token[:]),
+				"eth_chainId": "0x1", "eth_syncing": false, "eth_call": "0x" + strings.Repeat(common.BytesToHash(token[:]).Hex()[2:], 9),
 				"eth_getBlockByNumber": map[string]any{"number": "0x1", "hash": common.Hash{1}},
 			}[request.Method]})
 		}))

@@ -31,19 +31,41 @@ var (
 	DebtRestoredTopic = Escrow.GetABI().Events["DebtRestored"].ID
 	CorrectedTopic    = Escrow.GetABI().Events["Corrected"].ID
 	LossSharedTopic   = Escrow.GetABI().Events["LossShared"].ID
+	OfferedTopic      = Endpoint.GetABI().Events["Offered"].ID
+	FeesPaidTopic     = Endpoint.GetABI().Events["FeesPaid"].ID
+	NotForwardedTopic = Endpoint.GetABI().Events["NotForwarded"].ID
+	LotsGivenTopic    = Minter.GetABI().Events["LotsGiven"].ID
+	FilledTopic       = Minter.GetABI().Events["Filled"].ID
+	RepaidTopic       = Minter.GetABI().Events["Repaid"].ID
+	NotRepaidTopic    = Minter.GetABI().Events["NotRepaid"].ID
+	HeldTopic         = Forwarder.GetABI().Events["Held"].ID
+	ForwardedTopic    = Forwarder.GetABI().Events["Forwarded"].ID
+	ReturnedTopic     = Forwarder.GetABI().Events["Returned"].ID
 )
 
-// DeliveryTopics lists the events about the delivery of a chunk's entries. Recipients has no chunk: see Bridge.Recipients.
-var DeliveryTopics = []common.Hash{DeliveredTopic, SkippedTopic, ParkedTopic}
-
-// TransferTopics lists the events that record transfers, debts and cures, for use in a log filter.
-var TransferTopics = []common.Hash{
-	QueuedTopic, DeliveredTopic, RecipientsTopic, SkippedTopic, RepairedTopic,
-	ParkedTopic, DebtPaidTopic, DebtStruckTopic, DebtRestoredTopic, CorrectedTopic, LossSharedTopic,
-}
+// These list events for use in a log filter.
+var (
+	// QueueTopics are about the queuing of a chunk's entries.
+	QueueTopics = []common.Hash{QueuedTopic, OfferedTopic}
+	// DeliveryTopics are about the delivery of a chunk's entries.
+	DeliveryTopics = []common.Hash{DeliveredTopic, SkippedTopic, ParkedTopic, RepaidTopic, NotRepaidTopic, HeldTopic, NotForwardedTopic}
+	// TableTopics are about the tables to which deliveries refer. They have no chunk: see Bridge.Recipients.
+	TableTopics = []common.Hash{RecipientsTopic, LotsGivenTopic}
+	// TransferTopics are all that record transfers, debts and cures.
+	TransferTopics = slices.Concat(QueueTopics, DeliveryTopics, TableTopics, []common.Hash{
+		RepairedTopic, DebtPaidTopic, DebtStruckTopic, DebtRestoredTopic, CorrectedTopic, LossSharedTopic,
+		FilledTopic, FeesPaidTopic, ForwardedTopic, ReturnedTopic,
+	})
+)
 
 // Sources lists the contracts that log those events, for use in a log filter.
-func (b Bridge) Sources() []common.Address { return append(b.Ends(), b.Inbox, b.Custodian) }
+func (b Bridge) Sources() []common.Address {
+	sources := append(b.Ends(), b.Inbox, b.Custodian)
+	if b.Forwarder != (common.Address{}) {
+		sources = append(sources, b.Forwarder)
+	}
+	return sources
+}
 
 // ChunkFilter selects the given events of some chunks of a lane, which bounds the reply whatever the blocks hold.
 // The caller adds the blocks.
@@ -69,6 +91,33 @@ type Result struct {
 	Refund  uint64 // if the entry was skipped, the number of its refund in the same lane of Brindle's outbox
 	// Position is where a parked entry lies in its creditor's line.
 	Position protocol.Amount
+
+	// Filler paid a fast deposit's recipient. It was minted the entry if that is credited, and otherwise has lost it.
+	// Nothing shows that a node has left this out, but Bridge.FillOf tells of a fill until its delivery.
+	Filler common.Address
+	// An onward burn that is not void has one of these. Its dollars went to the Forwarder, which holds them as transfer
+	// number - Parcel.First, or else they were paid to its refund address or parked for it.
+	Parcel       *protocol.Parcel
+	NotForwarded bool
+}
+
+// fits reports whether an inbox could have done this with an entry.
+//
+// SECURITY: the lane's hash covers an entry's kind but not its result, and readers rely on the two fitting together.
+func (r Result) fits(number uint64, entry protocol.Entry) bool {
+	switch {
+	case r.Outcome == protocol.Voided:
+		return r == Result{Outcome: protocol.Voided}
+	case r.Filler != common.Address{} && entry.Kind != protocol.FastDeposit:
+		return false
+	case r.Parcel != nil:
+		return r.Outcome == protocol.Credited && !r.NotForwarded && entry.Kind == protocol.OnwardBurn && holds(r.Parcel, number, entry)
+	case r.NotForwarded != (entry.Kind == protocol.OnwardBurn):
+		return false
+	case entry.Kind.IsDeposit():
+		return r.Outcome != protocol.Parked
+	}
+	return !r.Outcome.Skipped()
 }
 
 // Repair is a Repaired event. Its Epoch is the one that it ended.
@@ -104,8 +153,8 @@ type Paused bool
 // Event is a log that concerns transfers, with its decoded value.
 type Event struct {
 	Log *types.Log
-	// Value is a Queued, a Delivery, a Debt, a Paused, a Repair, a Correction or the Ratio of a LossShared.
-	// A log of several queued entries gives several events.
+	// Value is a Queued, a Delivery, a Debt, a Paused, a Repair, a Correction, the Ratio of a LossShared, a Filled,
+	// a FeesPaid, the protocol.Parcel of a Held, a Forwarded or a Returned. A log of several queued entries gives several events.
 	Value any
 }
 
@@ -113,7 +162,7 @@ type Event struct {
 //
 // For an entry that is neither credited nor void, Parked or Skipped is logged before the Delivered event that lists it,
 // with the same lane and chunk. Decode joins them into one Delivery, so the logs must be those of whole transactions, or
-// of whole chunks of DeliveryTopics with their Recipients in any place. It fails if one of them is missing.
+// of whole chunks of QueueTopics, and of DeliveryTopics with their tables in any place. It fails if one of them is missing.
 func (b Bridge) Decode(logs []types.Log) ([]Event, error) {
 	events, d, known := make([]Event, 0, len(logs)), b.newDecoder(), tablesIn(logs)
 	for i := range logs {
@@ -154,35 +203,71 @@ func (b Bridge) ParseRuns(logs []types.Log) (runs []Run, _ error) {
 }
 
 type entryID struct {
-	lane   int
+	lane   common.Hash // as a topic
 	number uint64
 }
 
-var errLoneOutcome = errors.New("an outcome has no delivery")
+var (
+	errLoneOutcome = errors.New("an outcome has no delivery")
+	errNoLot       = errors.New("the log of a fast deposit's lot is missing or false")
+)
 
-// decoder remembers the results that have been logged ahead of their Delivered event.
+// decoder remembers what has been logged ahead of a Queued or a Delivered event.
 type decoder struct {
 	contracts Bridge
 	sources   []common.Address
-	results   map[entryID]Result
+	results   map[entryID]*Result
+	lots      protocol.Lots
+	offers    map[common.Hash]offered
 }
 
-func (b Bridge) newDecoder() decoder { return decoder{b, b.Sources(), map[entryID]Result{}} }
+func (b Bridge) newDecoder() *decoder {
+	return &decoder{contracts: b, sources: b.Sources(), results: map[entryID]*Result{}, offers: map[common.Hash]offered{}}
+}
 
-func (d decoder) finish() error {
+// result returns what is known so far of an entry in the lane of a log.
+func (d *decoder) result(log *types.Log, number uint64) *Result {
+	id := entryID{log.Topics[1], number}
+	if d.results[id] == nil {
+		d.results[id] = new(Result)
+	}
+	return d.results[id]
+}
+
+func (d *decoder) finish() error {
 	if len(d.results) > 0 {
 		return errLoneOutcome
 	}
 	return nil
 }
 
-func (d decoder) decode(log *types.Log) (value any, err error) {
+func (d *decoder) decode(log *types.Log) (value any, err error) {
 	if len(log.Topics) == 0 || !slices.Contains(d.sources, log.Address) {
 		return nil, errors.New("it has a log that the bridge cannot have made")
 	}
 	switch log.Topics[0] {
 	case QueuedTopic:
-		return d.contracts.ParseQueued(log)
+		run, err := d.contracts.ParseQueued(log)
+		if err == nil {
+			err = d.attachOffers(&run)
+		}
+		return run, err
+	case OfferedTopic:
+		return nil, d.noteOffered(log)
+	case RepaidTopic, NotRepaidTopic:
+		return nil, d.noteFiller(log)
+	case NotForwardedTopic:
+		return nil, d.noteNotForwarded(log)
+	case HeldTopic:
+		return d.noteHeld(log)
+	case ForwardedTopic:
+		return ParseForwarded(log)
+	case ReturnedTopic:
+		return ParseReturned(log)
+	case FilledTopic:
+		return ParseFilled(log)
+	case FeesPaidTopic:
+		return ParseFeesPaid(log)
 	case DeliveredTopic:
 		defer clear(d.results)
 		return d.contracts.parseDelivered(log, d.results)
@@ -194,7 +279,10 @@ func (d decoder) decode(log *types.Log) (value any, err error) {
 		return ParseDebt(log)
 	case ParkedTopic:
 		debt, err := ParseDebt(log)
-		d.results[entryID{debt.Lane, debt.Number}] = Result{Outcome: protocol.Parked, Position: debt.Position}
+		if err == nil {
+			result := d.result(log, debt.Number)
+			result.Outcome, result.Position = protocol.Parked, debt.Position
+		}
 		return debt, err
 	case CorrectedTopic:
 		event, err := Escrow.UnpackCorrectedEvent(log)
@@ -213,24 +301,24 @@ func (d decoder) decode(log *types.Log) (value any, err error) {
 		if err != nil || len(log.Data) == 0 {
 			return nil, impossible("Skipped")
 		}
-		result := Result{Outcome: protocol.Refused, Refund: event.Refund}
-		if event.Reason != 0 {
+		result := d.result(log, event.Number)
+		if result.Outcome, result.Refund = protocol.Refused, event.Refund; event.Reason != 0 {
 			result.Outcome = protocol.Expired
 		}
-		d.results[entryID{int(event.Lane), event.Number}] = result
 	}
 	return nil, nil
 }
 
-// setUncredited takes the results of the entries that were skipped or parked.
-func (r *Run) setUncredited(mask *big.Int, results map[entryID]Result) error {
+// setResults takes the results that were logged. The mask has the entries that were skipped or parked.
+func (r *Run) setResults(mask *big.Int, results map[entryID]*Result) error {
 	logged := new(big.Int)
 	for id, result := range results {
-		if id.lane != r.Lane || !r.Has(id.number) {
+		if id.lane != topicOf(uint64(r.Lane)) || !r.Has(id.number) {
 			return errLoneOutcome
 		}
-		r.Results[id.number-r.First()] = result
-		logged.SetBit(logged, int(id.number-r.First()), 1)
+		if r.Results[id.number-r.First()] = *result; result.Outcome != protocol.Credited {
+			logged.SetBit(logged, int(id.number-r.First()), 1)
+		}
 	}
 	// SECURITY: without this, a node that left out an outcome's log would make that entry look credited.
 	if logged.Cmp(mask) != 0 {

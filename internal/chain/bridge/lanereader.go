@@ -38,7 +38,7 @@ const (
 )
 
 // LaneReader reads one lane of an outbox or an inbox by entry number. A call costs one round trip (two if the node
-// refuses it) and a bounded reply, whatever the blocks hold. Payouts take one more, for their tables of recipients.
+// refuses it) and a bounded reply, whatever the blocks hold. Delivered payouts and fast deposits take one more, for their tables.
 // It is not safe for concurrent use.
 //
 // Every query names the chunks that it wants, so the only difficulty is to name the right blocks. The reader remembers
@@ -74,7 +74,7 @@ type search struct {
 
 // OutboxLane returns a reader of the entries that were queued in a lane.
 func (b Bridge) OutboxLane(lane int) *LaneReader {
-	return b.newLaneReader(lane, []common.Hash{QueuedTopic}, 0)
+	return b.newLaneReader(lane, QueueTopics, 0)
 }
 
 // InboxLane returns a reader of the entries that were delivered in a lane since a block, with their results.

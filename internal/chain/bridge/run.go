@@ -29,18 +29,26 @@ type Run struct {
 	// Checked is set by a LaneReader if the contract's tip, or the next log in the reply, confirms the entries.
 	Checked bool
 
-	// A delivery to the Vault has these in place of Entries and End.Hash, until it is resolved.
+	// A delivery that needs a table has its hash until it is resolved. At the Minter, fast deposits then lack their lots.
+	// At the Vault, it has releases in place of Entries and End.Hash.
 	table    common.Hash
 	releases []byte
 }
 
 // Note is what Queued says of an entry beyond what the lane's hash covers.
 type Note struct {
-	// Owner is whose money moves, or the recipient that a refund's deposit skipped.
+	// Owner is whose money moves, or the recipient that a refund's deposit skipped. For an onward deposit it is the payer:
+	// trust the entry's refund address only if that is a route's Forwarder.
 	Owner common.Address
 	Ref   common.Hash
 	// UsedBefore is the next block to search for an earlier reference of Ref's series.
 	UsedBefore uint64
+
+	// A fast deposit has its offer, and the reference of its lot's first payment.
+	Offer  protocol.Offer
+	LotRef common.Hash
+	// Place is an onward deposit's index in its call.
+	Place uint64
 }
 
 // First is the number of the first entry.
@@ -143,6 +151,7 @@ func (r *Run) setEntries(entries []protocol.Entry) {
 }
 
 // ParseQueued decodes a Queued event. It refuses any other log, and one from any other contract.
+// Fast deposits lack their lots and offers, which Decode and ParseRuns take from the Offered before it.
 func (b Bridge) ParseQueued(log *types.Log) (Run, error) {
 	if len(log.Topics) != 4 || log.Topics[0] != QueuedTopic {
 		return Run{}, errImpossibleRun
@@ -156,22 +165,32 @@ func (b Bridge) ParseQueued(log *types.Log) (Run, error) {
 	}
 	payments, note := items[:count*protocol.PaymentSize], items[count*protocol.PaymentSize:]
 	entries, _ := protocol.UnpackSegments(slices.Concat(head[:protocol.SegmentHeadSize], payments), nil) // It is one whole segment.
+	if run.Notes, err = parseNotes(common.BytesToAddress(log.Topics[3][:]), entries, note); err != nil {
+		return Run{}, err
+	}
 	run.setEntries(entries)
-	run.Notes, err = parseNotes(common.BytesToAddress(log.Topics[3][:]), count, note)
-	return run, err
+	return run, nil
 }
 
-// parseNotes decodes the four forms of a note, which IOutbox.sol describes.
-func parseNotes(sender common.Address, count int, note []byte) ([]Note, error) {
+// parseNotes decodes the four forms of a note, which IOutbox.sol describes. It gives onward entries the senders that their header lacks.
+func parseNotes(sender common.Address, entries []protocol.Entry, note []byte) ([]Note, error) {
+	count, kind := len(entries), entries[0].Kind
 	const runSize, signedSize = wordSize + 5, common.AddressLength + 4 + 5
 	notes := slices.Repeat([]Note{{Owner: sender}}, count)
 	switch {
 	case len(note) == 0:
-	case sender == common.Address{} && len(note) == count*signedSize:
+	case (sender == common.Address{} || kind == protocol.OnwardDeposit) && len(note) == count*signedSize:
 		for i := range notes {
 			item := note[i*signedSize:]
 			number := uint64(binary.BigEndian.Uint32(item[common.AddressLength:]))
-			notes[i] = Note{common.Address(item), protocol.Window.Ref(number), protocol.Uint40(item[common.AddressLength+4:])}
+			if kind.IsOnward() && entries[i].Sender == (common.Address{}) {
+				entries[i].Sender = common.Address(item)
+			}
+			if kind == protocol.OnwardDeposit {
+				notes[i].Place = number
+			} else {
+				notes[i] = Note{Owner: common.Address(item), Ref: protocol.Window.Ref(number), UsedBefore: protocol.Uint40(item[common.AddressLength+4:])}
+			}
 		}
 	case len(note) == runSize:
 		for i := range notes {
@@ -187,13 +206,19 @@ func parseNotes(sender common.Address, count int, note []byte) ([]Note, error) {
 	return notes, nil
 }
 
-// parseDelivered decodes a Delivered event, given the results that were logged ahead of it. A run of the Vault still
+// tookPayments reports whether a delivery with that table was to the Minter. Only one with Fills takes a table.
+// The entries' kinds cannot tell, since nothing checks a void entry's.
+func (b Bridge) tookPayments(table common.Hash) bool {
+	return table == common.Hash{} || b.Fills != common.Address{}
+}
+
+// parseDelivered decodes a Delivered event, given the results that were logged ahead of it. A run that needs a table still
 // has to be resolved.
-func (b Bridge) parseDelivered(log *types.Log, results map[entryID]Result) (Run, error) {
+func (b Bridge) parseDelivered(log *types.Log, results map[entryID]*Result) (Run, error) {
 	w := &words{data: log.Data}
 	voided, uncredited, table, segments := w.word(4).Big(), w.word(5).Big(), w.word(6), w.bytes(7)
 	itemSize := protocol.ReleaseSize
-	if table == (common.Hash{}) {
+	if b.tookPayments(table) {
 		itemSize = protocol.PaymentSize
 	}
 	count, err := protocol.CountItems(segments, itemSize)
@@ -204,31 +229,52 @@ func (b Bridge) parseDelivered(log *types.Log, results map[entryID]Result) (Run,
 	if err != nil {
 		return Run{}, err
 	}
-	run.table, run.releases, run.Results = table, segments, make([]Result, count)
+	run.table, run.Results = table, make([]Result, count)
+	if err = run.setResults(uncredited, results); err != nil {
+		return Run{}, err
+	}
 	for i := range voided.BitLen() {
 		if voided.Bit(i) == 1 {
 			run.Results[i].Outcome = protocol.Voided
 		}
 	}
-	if err = run.setUncredited(uncredited, results); err == nil && table == (common.Hash{}) {
+	if !b.tookPayments(table) {
+		run.releases = segments
+		return run, nil
+	}
+	err = run.unpack(segments, nil)
+	if err == nil && (table == common.Hash{} || !slices.ContainsFunc(run.Entries, func(e protocol.Entry) bool { return e.Kind == protocol.FastDeposit })) {
 		err = run.resolve(nil)
 	}
 	return run, err
 }
 
-// resolve fills in a delivery's entries from its table of recipients, which is nil at the Minter.
-func (r *Run) resolve(table []byte) error {
-	entries, err := protocol.UnpackSegments(r.releases, table)
+func (r *Run) unpack(segments, recipients []byte) error {
+	entries, err := protocol.UnpackSegments(segments, recipients)
 	if err != nil {
 		return errImpossibleRun
 	}
-	// SECURITY: the lane's hash covers an entry's kind but not its outcome, and readers rely on the two fitting together.
 	for i, result := range r.Results {
-		if isDeposit := entries[i].Kind == protocol.Deposit; (isDeposit && result.Outcome == protocol.Parked) || (!isDeposit && result.Outcome.Skipped()) {
+		if !result.fits(r.First()+uint64(i), entries[i]) {
 			return errImpossibleRun
 		}
 	}
-	r.table, r.releases = common.Hash{}, nil
 	r.setEntries(entries)
+	return nil
+}
+
+// resolve completes a delivery's entries from its table: of recipients at the Vault, and of lots at the Minter.
+func (r *Run) resolve(table []byte) error {
+	releases := r.releases
+	if r.table, r.releases = (common.Hash{}), nil; releases != nil {
+		return r.unpack(releases, table)
+	}
+	var lots protocol.Lots
+	lots.AddTable(table)
+	for i, result := range r.Results {
+		if !lots.Attach(&r.Entries[i]) && result.Outcome != protocol.Voided {
+			return errNoLot
+		}
+	}
 	return nil
 }

@@ -26,6 +26,8 @@ type Settings struct {
 	Coordinators        []common.Address // listed in the Slot
 	Caps                protocol.CapLimits
 
+	Routes []bindings.IForwarderRoute // what the Forwarder knows from the start. A real one is given none.
+
 	PayoutGas              uint32 // for the Escrow
 	TokenName, TokenSymbol string // for the BackedToken
 

@@ -16,15 +16,15 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
-// tables holds the Vault's tables of recipients by their hashes.
+// tables holds the tables of deliveries by their hashes.
 type tables map[common.Hash][]byte
 
-// tablesIn returns the tables of the Recipients events among some logs. A false one is kept under its own hash, where
+// tablesIn returns the tables of the Recipients and LotsGiven events among some logs. A false one is kept under its own hash, where
 // nothing looks for it.
 func tablesIn(logs []types.Log) tables {
 	found := tables{}
 	for i := range logs {
-		if log := &logs[i]; len(log.Topics) > 0 && log.Topics[0] == RecipientsTopic {
+		if log := &logs[i]; len(log.Topics) > 0 && slices.Contains(TableTopics, log.Topics[0]) {
 			table := (&words{data: log.Data}).bytes(0)
 			found[crypto.Keccak256Hash(table)] = table
 		}
@@ -32,18 +32,18 @@ func tablesIn(logs []types.Log) tables {
 	return found
 }
 
-// resolve fills in a run's entries, if it still lacks them.
+// resolve completes a run's entries, if they still need a table.
 func (t tables) resolve(run *Run) error {
-	if run.releases == nil {
+	if run.table == (common.Hash{}) {
 		return nil
 	}
-	if len(t[run.table]) == 0 {
-		return errors.New("the log of a delivery's recipients is missing or false")
+	if t[run.table] == nil {
+		return errors.New("the log of a delivery's recipients or lots is missing or false")
 	}
 	return run.resolve(t[run.table])
 }
 
-// Recipients returns the Recipients logs that Decode needs beside some logs of DeliveryTopics, in ledger order.
+// Recipients returns the logs of TableTopics that Decode needs beside some logs of DeliveryTopics, in ledger order.
 // It makes at most one query, over the blocks of those logs.
 func (b Bridge) Recipients(ctx context.Context, logs []types.Log) ([]types.Log, error) {
 	var hashes []common.Hash
@@ -63,7 +63,7 @@ func (b Bridge) Recipients(ctx context.Context, logs []types.Log) ([]types.Log, 
 func (b Bridge) recipients(ctx context.Context, from, to uint64, hashes []common.Hash) ([]types.Log, error) {
 	return b.RPC.Logs(ctx, ethereum.FilterQuery{
 		FromBlock: new(big.Int).SetUint64(from), ToBlock: new(big.Int).SetUint64(to),
-		Addresses: b.Ends(), Topics: [][]common.Hash{{RecipientsTopic}, hashes},
+		Addresses: b.Ends(), Topics: [][]common.Hash{TableTopics, hashes},
 	})
 }
 
@@ -74,7 +74,7 @@ func (r *LaneReader) resolve(ctx context.Context, runs []Run) ([]Run, error) {
 	var hashes [][]common.Hash
 	known, asked := tables{}, uint64(0)
 	for i, run := range runs {
-		if _, seen := known[run.table]; seen || run.releases == nil {
+		if _, seen := known[run.table]; seen || run.table == (common.Hash{}) {
 			continue
 		}
 		if known[run.table] = r.tables[run.table]; known[run.table] != nil {

@@ -10,7 +10,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Totals are the sums of one ledger's logs. Decode notices a missing Skipped or Recipients log. Every other event in
+// Totals are the sums of one ledger's logs. Decode notices a missing Skipped, Offered, Held, NotForwarded or table.
+// Nothing notices a missing Filled, Repaid, NotRepaid, FeesPaid, Forwarded or Returned. Every other event in
 // TransferTopics changes one of the sums, so comparing them with the contracts' state reveals a missing log:
 //
 //	Queued, Delivered                           a lane's count and hash, and its value, which leaves void entries out

@@ -20,7 +20,7 @@ import (
 func (w *world) create(chosen [2]bridge.Settings) {
 	var layouts [2]bridge.Layout
 	for side := range layouts {
-		layouts[side] = bridge.Layout{Deployer: common.Address{0xe, byte(side)}, Parts: chosen[side].Parts()}
+		layouts[side] = bridge.Layout{Deployer: common.Address{0xe, byte(side)}, Parts: chosen[side].Parts(protocol.Side(side), w.ends[side])}
 		w.ends[side] = layouts[side].End(w.ends[side])
 	}
 	for _, side := range protocol.Sides {

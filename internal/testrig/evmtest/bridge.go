@@ -19,11 +19,22 @@ import (
 
 // Layout is where Deploy puts a deployer's contracts on one side. Nonce 0 is the dollar's. Brindle's nonces follow
 // Ashgrove's, so that no address means one thing there and another here.
-// The modules come after both, so that the others are where the files that earlier releases wrote for tests have them.
+// The modules and records come after both, so that the others are where the files that earlier releases wrote for tests have them.
 func Layout(deployer common.Address, side protocol.Side) bridge.Layout {
-	parts := slices.DeleteFunc(slices.Clone(bridge.AllParts), func(part bridge.Part) bool { return part == bridge.DeliveryPart })
-	gap := slices.Repeat([]bridge.Part{-1}, len(parts))
-	return bridge.Layout{Deployer: deployer, Nonce: 1 + uint64(side)*uint64(len(parts)), Parts: slices.Concat(parts, gap, []bridge.Part{bridge.DeliveryPart})}
+	older := slices.DeleteFunc(bridge.AllParts(side), bridge.Part.IsModuleOrRecord)
+	newer := slices.DeleteFunc(bridge.AllParts(side), func(part bridge.Part) bool { return !part.IsModuleOrRecord() })
+	gap := slices.Repeat([]bridge.Part{-1}, len(older))
+	return bridge.Layout{Deployer: deployer, Nonce: 1 + uint64(side)*uint64(len(older)), Parts: slices.Concat(older, gap, newer)}
+}
+
+// AsReleased returns a file of Deployment as it is if Deploy creates the contracts of a release.
+func AsReleased(d protocol.Deployment, release bridge.Release) protocol.Deployment {
+	if cmp.Or(release, bridge.ThisRelease) != bridge.ThisRelease {
+		for _, end := range []*protocol.End{&d.Ashgrove, &d.Brindle} {
+			end.Modules, end.Rows, end.Fills, end.Forwarder = nil, common.Address{}, common.Address{}, common.Address{}
+		}
+	}
+	return d
 }
 
 // Deployment is the file of the bridge that Deploy creates.
@@ -49,7 +60,10 @@ func (c *Chain) Deploy(route protocol.Leg, deployer, issuer common.Address, sett
 		return fmt.Errorf("create the dollar: %w", err)
 	}
 	layout := Layout(deployer, side)
-	for _, part := range bridge.AllParts {
+	for _, part := range bridge.AllParts(side) {
+		if part.IsModuleOrRecord() && (cmp.Or(c.Release, bridge.ThisRelease) != bridge.ThisRelease || part.In(route.Source) == common.Address{}) {
+			continue
+		}
 		genesis.State.SetNonce(deployer, layout.Nonce+uint64(slices.Index(layout.Parts, part)), 0)
 		creation := settings.Creation(part, layout, route).By(c.Release)
 		if err := apply(Creation(deployer, creation.Input())); err != nil {

@@ -42,4 +42,6 @@ var repository = func() string {
 }()
 
 // InRepository returns a path from the repository's root.
-func InRepository(elements ...string) string { return filepath.Join(repository, filepath.Join(elements...)) }
+func InRepository(elements ...string) string {
+	return filepath.Join(repository, filepath.Join(elements...))
+}

@@ -76,15 +76,43 @@ func (c Contract) readClaims(ctx context.Context, at common.Hash) (claimed claim
 	if err := c.readInherited(ctx, at, &s); err != nil {
 		return claimed, err
 	}
-	claimed.settings, claimed.own, claimed.addresses = s, s.Parts(), map[bridge.Part]common.Address{
+	kept, err := c.keptRecords(ctx, at)
+	if err != nil {
+		return claimed, err
+	}
+	claimed.settings, claimed.own, claimed.addresses = s, s.Parts(c.side, kept), map[bridge.Part]common.Address{
 		bridge.ReaderPart: c.local.Reader, bridge.SponsorPart: c.local.Sponsor, bridge.GovernancePart: status.Contracts.Governance,
 		bridge.InboxPart: c.local.Inbox, bridge.ReferencesPart: status.Contracts.References, bridge.SlotPart: slot,
-		bridge.CustodianPart: c.local.Custodian, bridge.DeliveryPart: c.local.Delivery, bridge.EndPart: c.local.Bridge,
+		bridge.CustodianPart: c.local.Custodian, bridge.EndPart: c.local.Bridge,
 	}
 	isAbsent := func(part bridge.Part) bool { return claimed.Address(part) == common.Address{} }
+	for _, part := range bridge.AllParts(c.side) {
+		if !part.IsModuleOrRecord() || c.release != bridge.ThisRelease {
+			continue
+		}
+		// SECURITY: an end that lacked a part would stop a lane at the first entry for which the other end has it.
+		if claimed.addresses[part] = part.In(c.local); isAbsent(part) {
+			return claimed, fmt.Errorf("the file names no %s for it; %w", s.Creation(part, claimed, c.route()).Name, bridge.ErrOtherContract)
+		}
+	}
 	claimed.own = slices.DeleteFunc(claimed.own, isAbsent)
-	claimed.inherited = slices.DeleteFunc(slices.Clone(bridge.AllParts), func(part bridge.Part) bool { return isAbsent(part) || slices.Contains(claimed.own, part) })
+	claimed.inherited = slices.DeleteFunc(bridge.AllParts(c.side), func(part bridge.Part) bool { return isAbsent(part) || slices.Contains(claimed.own, part) })
 	return claimed, nil
+}
+
+// keptRecords returns the predecessor's records that the file names too. Any other is the end's own.
+func (c Contract) keptRecords(ctx context.Context, at common.Hash) (kept protocol.End, _ error) {
+	if len(c.local.Earlier) == 0 {
+		return kept, nil
+	}
+	old, err := bridge.PartsOf(ctx, c.nodes, c.local.Predecessor(), at)
+	same := func(old, named common.Address) common.Address {
+		if old == named {
+			return old
+		}
+		return common.Address{}
+	}
+	return protocol.End{Rows: same(old.Rows, c.local.Rows), Fills: same(old.Fills, c.local.Fills), Forwarder: same(old.Forwarder, c.local.Forwarder)}, err
 }
 
 // readInherited asks the predecessor, and not the new contracts, which of them must be its own.

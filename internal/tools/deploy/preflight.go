@@ -32,7 +32,7 @@ type ledgerDeployer struct {
 
 func newLedgerDeployer(plan Plan, side protocol.Side, key keys.Key, out io.Writer) *ledgerDeployer {
 	ledger := plan.ledger(side)
-	contract := Contract{nodes: ethrpc.DialQuorum(ledger.ChainID, ledger.URLs...), side: side, local: plan.before(side)}
+	contract := Contract{nodes: ethrpc.DialQuorum(ledger.ChainID, ledger.URLs...), side: side, local: plan.before(side), release: bridge.ThisRelease}
 	return &ledgerDeployer{Contract: contract, plan: ledger, key: key, out: out}
 }
 
@@ -61,7 +61,7 @@ func (d *ledgerDeployer) layOut(ctx context.Context, plan Plan) error {
 	if err != nil {
 		return err
 	}
-	d.layout = bridge.Layout{Deployer: d.key.Address(), Parts: d.settings.Parts()}
+	d.layout = bridge.Layout{Deployer: d.key.Address(), Parts: d.settings.Parts(d.side, d.local)}
 	kept := d.settings.Inherited // The predecessor's file may not name these.
 	d.local.Governance, d.local.References, d.local.Slot = kept.Governance, kept.References, cmp.Or(kept.Slot, d.local.Slot)
 	d.local = d.layout.End(d.local)
@@ -155,7 +155,8 @@ func (d *ledgerDeployer) rehearse(ctx context.Context, head ethrpc.Header, from 
 	}
 	inherited := d.settings.Inherited
 	memory, err := d.newSandbox(ctx, head.Hash, append(predecessors,
-		d.local.Token, d.local.Inbox, inherited.Governance, inherited.References, inherited.Custodian, inherited.Slot))
+		d.local.Token, d.local.Inbox, d.local.Rows, d.local.Fills, d.local.Forwarder,
+		inherited.Governance, inherited.References, inherited.Custodian, inherited.Slot))
 	if err != nil {
 		return 0, err
 	}

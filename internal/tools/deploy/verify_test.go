@@ -40,7 +40,7 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 			ledger, old := w.Source(side.Outbound()), w.End(side)
 			settings := audittest.Settings(side, [3]uint32{1, 1, 1})
 			settings.Inherited = w.Status(side).Contracts
-			layout := bridge.Layout{Deployer: deployer, Parts: settings.Parts()}
+			layout := bridge.Layout{Deployer: deployer, Parts: settings.Parts(side, old.End)}
 			next.Ashgrove, next.Brindle = layout.End(next.Ashgrove), layout.End(next.Brindle)
 			for _, part := range layout.Parts {
 				w.Must(ledger.Mine(evmtest.Creation(deployer, settings.Creation(part, layout, next.Leg(side.Outbound())).Input())))
@@ -99,7 +99,7 @@ func TestAnAddressWithoutTheContractIsAVerdictAndNotAFailedRequest(t *testing.T)
 
 func TestANewBridgeMustHaveThisBuildsCodeInEachContract(t *testing.T) {
 	for _, side := range protocol.Sides {
-		for _, part := range audittest.Settings(side, [3]uint32{1, 1, 1}).Parts() {
+		for _, part := range audittest.Settings(side, [3]uint32{1, 1, 1}).Parts(side, protocol.End{}) {
 			w := audittest.New(t)
 			ledger := w.Source(side.Outbound())
 			end := At(serve(t, ledger), audittest.Deployment, side)
@@ -131,7 +131,7 @@ func TestAnAddressThatAConstructorOnlyStoresMustBeTheFiles(t *testing.T) {
 	for name, falsified := range map[string]bridge.Part{"Inbox": bridge.InboxPart, "Minter": bridge.EndPart} {
 		w, file := audittest.New(t), audittest.Deployment
 		settings := audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})
-		layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts()}
+		layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts(protocol.Brindle, protocol.End{})}
 		file.Brindle = layout.End(protocol.End{ChainID: file.Brindle.ChainID})
 		for _, part := range layout.Parts {
 			route := file.Leg(protocol.Payouts)

@@ -18,7 +18,7 @@ import (
 func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, falsify func(*protocol.Leg)) (r Report, _ deploy.Contract, head common.Hash) {
 	w, file := audittest.New(t), audittest.Deployment
 	ledger, settings := w.Source(side.Outbound()), audittest.Settings(side, [3]uint32{1, 1, 1})
-	layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: slices.DeleteFunc(settings.Parts(), func(part bridge.Part) bool { return part == bridge.DeliveryPart })}
+	layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: slices.DeleteFunc(settings.Parts(side, protocol.End{}), bridge.Part.IsModuleOrRecord)}
 	end, token := &file.Brindle, common.Address{}
 	if side == protocol.Ashgrove {
 		end, token = &file.Ashgrove, file.Ashgrove.Token

@@ -184,7 +184,7 @@ func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
 	refuses := func(block uint64) {
 		t.Helper()
 		end := func(side protocol.Side, before protocol.End) protocol.End {
-			end := bridge.Layout{Deployer: key.Address(), Parts: bridge.DefaultSettings(side).Parts()}.End(before)
+			end := bridge.Layout{Deployer: key.Address(), Parts: bridge.DefaultSettings(side).Parts(side, before)}.End(before)
 			end.DeployedAt, end.CreatedIn = block, []uint64{block}
 			return end
 		}

@@ -27,6 +27,11 @@ export type End = {
   governance?: Address
   references?: Address
   slot?: Address
+  /** The end's modules and their records. Older ends have none. */
+  modules?: readonly Address[]
+  rows?: Address
+  fills?: Address
+  forwarder?: Address
 }
 export type Deployment = { ashgrove: End; brindle: End }
 
@@ -55,6 +60,7 @@ export function checkRecipient(to: Address, ...ledgers: Partial<End>[]): void {
   const contracts = ledgers.flatMap((end) => [
     ...[end.bridge, ...(end.earlier_bridges ?? []), end.version1_bridge, end.token, end.inbox, end.custodian],
     ...[end.reader, end.sponsor, ...(end.earlier_helpers ?? []), end.governance, end.references, end.slot],
+    ...[...(end.modules ?? []), end.rows, end.fills, end.forwarder],
   ])
   if ([zeroAddress, ...contracts].some((each) => each?.toLowerCase() === to.toLowerCase())) {
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)

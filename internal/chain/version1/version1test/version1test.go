@@ -215,18 +215,18 @@ func (w *World) Deploy() {
 		side := protocol.Side(i)
 		settings[side] = settingsOf(side)
 		settings[side].Inherited.Governance = w.partOf(side, bridge.Endpoint.PackGovernance())
-		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side), w.deployments}, Parts: settings[side].Parts()}
+		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side), w.deployments}, Parts: settings[side].Parts(side, protocol.End{})}
 		*end = layouts[side].End(w.Old.End(side))
 		end.Governance = settings[side].Inherited.Governance
-		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + uint64(slices.Index(layouts[side].Parts, bridge.EndPart))
+		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + uint64(len(slices.DeleteFunc(slices.Clone(layouts[side].Parts), bridge.Part.IsModuleOrRecord)))
 	}
 	for i, end := range ends {
 		side := protocol.Side(i)
 		ledger, route := w.Source(side.Outbound()), w.Deployment.Leg(side.Outbound())
 		for _, part := range layouts[side].Parts {
 			tx := evmtest.Creation(layouts[side].Deployer, settings[side].Creation(part, layouts[side], route).Input())
-			// The module joins the last block, since the indexes that earlier releases wrote for tests name the later blocks.
-			if tip := ledger.Tip(); part == bridge.DeliveryPart {
+			// The modules and records join the last block, since the indexes that earlier releases wrote for tests name the later blocks.
+			if tip := ledger.Tip(); part.IsModuleOrRecord() {
 				receipt, err := ledger.Apply(tip.Header, tip.State, tx)
 				w.Must(cmp.Or(err, receipt.Err))
 				tip.Txs = append(tip.Txs, tx)

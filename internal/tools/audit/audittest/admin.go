@@ -132,16 +132,17 @@ func (w *World) ShareLoss() {
 func (w *World) Move(sides ...protocol.Side) {
 	w.t.Helper()
 	var layouts [2]bridge.Layout
+	var settings [2]bridge.Settings
 	for _, side := range protocol.Sides {
-		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: []bridge.Part{bridge.ReaderPart, bridge.DeliveryPart, bridge.EndPart}}
+		status := w.Status(side)
+		settings[side] = Settings(side, status.Confirmations.Current)
+		settings[side].Inherited, settings[side].FinalityTag = status.Contracts, status.Tag()
+		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: settings[side].Parts(side, w.End(side).End)}
 	}
 	w.Deployment = protocol.Deployment{Ashgrove: layouts[protocol.Ashgrove].End(w.Deployment.Ashgrove), Brindle: layouts[protocol.Brindle].End(w.Deployment.Brindle)}
 	for _, side := range protocol.Sides {
-		status := w.Status(side)
-		settings := Settings(side, status.Confirmations.Current)
-		settings.Inherited, settings.FinalityTag = status.Contracts, status.Tag()
 		for _, part := range layouts[side].Parts {
-			creation := settings.Creation(part, layouts[side], w.Deployment.Leg(side.Outbound()))
+			creation := settings[side].Creation(part, layouts[side], w.Deployment.Leg(side.Outbound()))
 			w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(layouts[side].Deployer, creation.Input())))
 		}
 	}

@@ -27,9 +27,7 @@ func NewFiat(t testing.TB, users ...common.Address) Fiat { return blank(t).deplo
 
 // NewPreviousFiat is NewFiat with the ends of commit 530cbd75.
 func NewPreviousFiat(t testing.TB, users ...common.Address) Fiat {
-	w := blank(t)
-	w.Ashgrove.Release, w.Brindle.Release = bridge.Release530cbd75, bridge.Release530cbd75
-	return w.deployFiat(users)
+	return blank(t).of(bridge.Release530cbd75).deployFiat(users)
 }
 
 func (w *World) deployFiat(users []common.Address) Fiat {

@@ -66,9 +66,13 @@ func NewOld(t testing.TB, users ...common.Address) *World {
 
 // NewPrevious is New with the ends of commit 530cbd75.
 func NewPrevious(t testing.TB, users ...common.Address) *World {
-	w := blank(t)
-	w.Ashgrove.Release, w.Brindle.Release = bridge.Release530cbd75, bridge.Release530cbd75
-	return w.deploy([3]uint32{1, 1, 1}, protocol.NoTag, false, users)
+	return blank(t).of(bridge.Release530cbd75).deploy([3]uint32{1, 1, 1}, protocol.NoTag, false, users)
+}
+
+// of makes the world deploy an earlier release's contracts.
+func (w *World) of(release bridge.Release) *World {
+	w.Ashgrove.Release, w.Brindle.Release, w.Deployment = release, release, evmtest.AsReleased(w.Deployment, release)
+	return w
 }
 
 // Settings are those of a World's end: its caps never bind, and it takes any amount and any delivery.
@@ -91,7 +95,7 @@ func (w *World) deploy(confirmations [3]uint32, tag protocol.FinalityTag, old bo
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag
-		w.Must(w.Source(direction).Deploy(Deployment.Leg(direction), Admin, Admin, settings))
+		w.Must(w.Source(direction).Deploy(w.Deployment.Leg(direction), Admin, Admin, settings))
 		if old {
 			w.Source(direction).Age(Deployment.Leg(direction))
 		}
