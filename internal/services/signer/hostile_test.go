@@ -374,15 +374,3 @@ func TestADestinationReplayingItsPastIsIgnored(t *testing.T) {
 		t.Fatal("the destination was not stale")
 	}
 }
-
-func TestTwoSignersCannotShareAFolder(t *testing.T) {
-	dir := t.TempDir()
-	first, err := lockDataDir(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer first.Close()
-	if _, err := lockDataDir(dir); err == nil {
-		t.Fatal("both got the lock")
-	}
-}

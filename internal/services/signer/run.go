@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/daemon"
-	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
@@ -33,27 +29,23 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	lock, err := lockDataDir(config.DataDir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-
 	served, err := config.Routes.Served(svc.Network, config.Brindle)
 	if err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
+	var unclaimed []error
 	for _, one := range served {
-		route := svc.Route(one.Route)
-		dir := config.DataDir
-		if !route.IsFirst {
-			dir = filepath.Join(dir, fmt.Sprintf("route-%.8x", route.Identity()))
-			if err := makeDir(dir); err != nil {
-				return err
-			}
+		route, folder := svc.Route(one.Route), &routeFolder{dataDir: config.DataDir, deployment: one.Deployment}
+		defer folder.release()
+		if err := folder.claim(); err != nil { // The route abstains until it has its folder, and the others go on.
+			unclaimed = append(unclaimed, err)
 		}
-		route.Mount(mux, Handler(attest(route, [2]NodeConfig{config.Ashgrove, one.Table}, svc.Key, dir)))
+		route.Mount(mux, Handler(attest(route, [2]NodeConfig{config.Ashgrove, one.Table}, svc.Key, folder)))
+		route.Log.Info("serving the route", "records", folder.path())
+	}
+	if len(unclaimed) == len(served) {
+		return unclaimed[0]
 	}
 	svc.Serve(config.Listen, config.TLS, mux)
 	svc.Log.Info("attesting", "address", svc.Key.Address())
@@ -61,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // attest adds the tasks that sign both directions of a route, and returns their feeds.
-func attest(route *daemon.Route, ledgers [2]NodeConfig, key keys.Key, dir string) map[protocol.Direction]*Feed {
+func attest(route *daemon.Route, ledgers [2]NodeConfig, key keys.Key, folder *routeFolder) map[protocol.Direction]*Feed {
 	var nodes [2]ethrpc.Client
 	var onHead [2]func()
 	for side, ledger := range ledgers {
@@ -72,7 +64,7 @@ func attest(route *daemon.Route, ledgers [2]NodeConfig, key keys.Key, dir string
 	feeds := map[protocol.Direction]*Feed{}
 	for _, source := range protocol.Sides {
 		leg := route.Leg(source.Outbound())
-		attester := NewAttester(leg, nodes[source], nodes[source.Other()], key, FileStore{Dir: dir, Route: leg}, ledgers[source].MaxHeadAge.Duration)
+		attester := NewAttester(leg, nodes[source], nodes[source.Other()], key, folder.store(leg.Direction), ledgers[source].MaxHeadAge.Duration)
 		attester.maxDestinationAge = ledgers[source.Other()].MaxHeadAge.Duration
 		feeds[leg.Direction], onHead[source] = attester.Feed(), drive(route, attester)
 	}
@@ -166,31 +158,4 @@ func readiness(feeds map[protocol.Direction]*Feed) error {
 		}
 	}
 	return errors.Join(reasons...)
-}
-
-func makeDir(dir string) error {
-	err := os.MkdirAll(dir, 0o700)
-	if err == nil {
-		err = fsutil.SyncDir(filepath.Dir(filepath.Clean(dir)))
-	}
-	if err != nil {
-		return fmt.Errorf("create data_dir: %w", err)
-	}
-	return nil
-}
-
-// lockDataDir keeps two processes from overwriting each other's records.
-func lockDataDir(dir string) (*flock.Flock, error) {
-	if err := makeDir(dir); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(dir, "lock"))
-	held, err := lock.TryLock()
-	if err != nil {
-		return nil, fmt.Errorf("lock data_dir: %w", err)
-	}
-	if !held {
-		return nil, fmt.Errorf("another signer is using %s; stop it first", dir)
-	}
-	return lock, nil
 }

@@ -27,6 +27,11 @@ type Store interface {
 // copySize is fixed, so that a record is overwritten in place and needs no free space after the first.
 const copySize = 1024
 
+// draftSuffix marks a new file until it is whole.
+const draftSuffix = ".new"
+
+var errForeign = errors.New("belongs to another deployment or epoch")
+
 // FileStore writes each record twice, syncing one copy before it touches the other. A crash tears at most
 // one, and either whole copy covers every signature that was published.
 type FileStore struct {
@@ -36,18 +41,22 @@ type FileStore struct {
 	fsync func(*os.File) error
 }
 
-// stored is the content of one copy. It identifies its deployment, so that a folder reused for another is detected.
+// stored is the content of one copy. It identifies its deployment, whatever the file is called.
 type stored struct {
 	Origin common.Hash `json:"origin"`
 	Epoch  uint64      `json:"epoch"`
 	Record
 }
 
+func (s stored) isOf(leg protocol.Leg) bool { return s.Origin == leg.Origin()[0].Hash }
+
 // Load implements Store.
-func (s FileStore) Load(epoch uint64) (Record, error) {
+func (s FileStore) Load(epoch uint64) (Record, error) { return s.loadCopies(s.paths(epoch), epoch) }
+
+func (s FileStore) loadCopies(paths []string, epoch uint64) (Record, error) {
 	var failures []error
 	var records []Record
-	for _, path := range s.paths(epoch) {
+	for _, path := range paths {
 		record, err := s.read(path, epoch)
 		if err == nil {
 			records = append(records, record)
@@ -87,29 +96,29 @@ func (s FileStore) Save(epoch uint64, record Record) error {
 	return nil
 }
 
-func (s FileStore) paths(epoch uint64) [2]string {
-	name := fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch)
-	if s.Route.Source.Version1 != (common.Address{}) { // The folder may also hold the records of the bridge that was taken over.
-		name = fmt.Sprintf("%.4x-%s", s.Route.Destination.Inbox[:], name)
-	}
-	name = filepath.Join(s.Dir, name)
-	return [2]string{name + ".a", name + ".b"}
+func (s FileStore) paths(epoch uint64) []string {
+	name := filepath.Join(s.Dir, fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch))
+	return []string{name + ".a", name + ".b"}
 }
 
 func (s FileStore) read(path string, epoch uint64) (Record, error) {
+	saved, err := readCopy(path)
+	if err == nil && (!saved.isOf(s.Route) || saved.Epoch != epoch) {
+		return Record{}, fmt.Errorf("%s %w", path, errForeign)
+	}
+	return saved.Record, err
+}
+
+func readCopy(path string) (saved stored, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return Record{}, err
+		return stored{}, err
 	}
 	sum, text, _ := bytes.Cut(bytes.TrimSpace(content), []byte(" "))
-	var saved stored
 	if string(sum) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, &saved) != nil {
-		return Record{}, fmt.Errorf("%s is damaged", path)
+		return stored{}, fmt.Errorf("%s is damaged", path)
 	}
-	if saved.Origin != s.Route.Origin()[0].Hash || saved.Epoch != epoch {
-		return Record{}, fmt.Errorf("%s belongs to another deployment or epoch", path)
-	}
-	return saved.Record, nil
+	return saved, nil
 }
 
 // writeSynced overwrites an existing file in place, or creates a new one atomically.
@@ -121,7 +130,7 @@ func (s FileStore) writeSynced(path string, content []byte) error {
 		return s.writeAndClose(file, content)
 	}
 
-	file, err := os.Create(path + ".new")
+	file, err := os.Create(path + draftSuffix)
 	if err != nil {
 		return err
 	}
