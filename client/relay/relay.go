@@ -138,7 +138,7 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	config, defaults := c.Config(), coordinator.DefaultConfig()
 	route, from, to, limits := config.Deployment.Leg(direction), config.Brindle, config.Ashgrove, defaults.Ashgrove
 	if direction == protocol.Deposits {
-		from, to, limits = config.Ashgrove, config.Brindle, defaults.Brindle
+		from, to, limits = config.Ashgrove, config.Brindle, defaults.Brindle.LedgerConfig
 	}
 	limits.MaxFeeGwei = to.MaxFeeGwei
 	feeds, err := feed.NewReader(config.SignersCA)

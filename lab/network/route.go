@@ -41,8 +41,9 @@ func own(route *scenario.Scenario, name string) string {
 // servesAll has the roles of which one process serves every route. Any other gets a process for each route, with its own
 // config, ports and data.
 var servesAll = map[Role]bool{
-	Signer:  true,
-	Monitor: true,
+	Signer:      true,
+	Monitor:     true,
+	Coordinator: true,
 }
 
 // processesOf lists the processes that run one service.

@@ -27,17 +27,23 @@ func (w *wiring) signerConfig(m Member) any {
 
 func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
-	config.Deployment, config.Key, config.Ops.Listen = shared(w.deploymentFile()), w.keyConfig(m.Name), w.listen(m, ControlPort)
+	config.Deployment, config.Key, config.Ops.Listen = shared(networkFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
 	config.Standby = m.Target != numbered(Coordinator, 1)
-	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
-	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
-		_, maxTxGas := w.GasLimits(protocol.Side(chain))
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	deliverTo := func(chain protocol.Side, ledger *coordinator.LedgerConfig) {
+		_, maxTxGas := w.GasLimits(chain)
 		if maxTxGas > params.MaxTxGas { // Within Ethereum's limit, the coordinator keeps its default.
 			ledger.MaxTxGas = deliveryGas
 		}
-		ledger.MaxTxBytes = cmp.Or(w.Scenario.Ledger(protocol.Side(chain)).MaxTxKiB<<10, ledger.MaxTxBytes)
-		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(ledger.MaxTxGas, maxTxGas)
+		ledger.MaxTxBytes = cmp.Or(w.Scenario.Ledger(chain).MaxTxKiB<<10, ledger.MaxTxBytes)
+		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(chain)), min(ledger.MaxTxGas, maxTxGas)
 	}
+	deliverTo(protocol.Ashgrove, &config.Ashgrove)
+	config.Brindle, config.Routes = tables(w, config.Brindle, func(route *coordinator.RouteConfig) {
+		if deliverTo(protocol.Brindle, &route.LedgerConfig); !w.Route().IsFirst {
+			route.Key = w.keyConfig(w.Own(m.Name))
+		}
+	})
 	return &config
 }
 

@@ -149,7 +149,7 @@ func defaultTerms(s protocol.Side) terms {
 	config := coordinator.DefaultConfig()
 	return terms{
 		blockTicks: [...]int{3, 1}[s], depths: [...]uint64{3, 6, 8}, checkpointSize: uint64(bridge.DefaultSettings(s).CheckpointSize),
-		limits: [...]coordinator.LedgerConfig{config.Ashgrove, config.Brindle}[s],
+		limits: [...]coordinator.LedgerConfig{config.Ashgrove, config.Brindle.LedgerConfig}[s],
 	}
 }
 

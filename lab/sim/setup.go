@@ -82,7 +82,7 @@ func (w *world) drawTerms() (both [2]terms) {
 	}
 	defaults := coordinator.DefaultConfig()
 	both[protocol.Ashgrove].limits = w.drawLimits(defaults.Ashgrove, both[protocol.Ashgrove].checkpointSize)
-	both[protocol.Brindle].limits = w.drawLimits(defaults.Brindle, both[protocol.Brindle].checkpointSize)
+	both[protocol.Brindle].limits = w.drawLimits(defaults.Brindle.LedgerConfig, both[protocol.Brindle].checkpointSize)
 	return both
 }
 

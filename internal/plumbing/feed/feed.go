@@ -73,6 +73,7 @@ var defaultClient = newHTTPClient(nil)
 func newHTTPClient(roots *x509.CertPool) *http.Client {
 	return outbound.NewClient(outbound.PingOften, func(t *http.Transport) {
 		t.MaxResponseHeaderBytes, t.TLSClientConfig = maxHeaderBytes, &tls.Config{RootCAs: roots}
+		t.MaxIdleConnsPerHost = len(protocol.Directions) * protocol.MaxRoutes // Each has a request waiting.
 	})
 }
 

@@ -17,7 +17,7 @@ const DefaultInFlight = 120_000
 
 // Config is a coordinator's TOML file. It names no data folder, because a coordinator is stateless.
 type Config struct {
-	Deployment string   `toml:"deployment"` // path of the public deployment file
+	Deployment string   `toml:"deployment"` // path of the public network or deployment file
 	Signers    []string `toml:"signers"`    // base URLs of the signers' feeds
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
@@ -28,11 +28,24 @@ type Config struct {
 	// Patience is the failover timeout: how long signed work may go undelivered before a standby takes over.
 	Patience service.Duration `toml:"patience"`
 
-	Ashgrove LedgerConfig `toml:"ashgrove"`
-	Brindle  LedgerConfig `toml:"brindle"`
-	Key      keys.Config  `toml:"key"` // pays for gas, and has no other power
-	Ops      service.Ops  `toml:"ops"`
+	Ashgrove LedgerConfig                   `toml:"ashgrove"`
+	Brindle  RouteConfig                    `toml:"brindle"`
+	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	Key      keys.Config                    `toml:"key,omitempty"` // the first route's, or the only served route's
+	Ops      service.Ops                    `toml:"ops"`
 }
+
+// RouteConfig is a route's destination, and the key that delivers in both of its directions.
+type RouteConfig struct {
+	LedgerConfig
+	Key keys.Config `toml:"key,omitempty"` // pays for gas, and has no other power
+}
+
+// OwnKey is for daemon.RouteKeys.
+func (r RouteConfig) OwnKey() keys.Config { return r.Key }
+
+// IsSet implements configfile.Table.
+func (r RouteConfig) IsSet() bool { return len(r.URLs) > 0 }
 
 // LedgerConfig says how to reach a ledger, and what one delivery to it may cost.
 type LedgerConfig struct {
@@ -58,14 +71,17 @@ func DefaultConfig() Config {
 	return Config{
 		Patience: service.Duration{Duration: 2 * time.Second},
 		Ashgrove: ledger(40_000),
-		Brindle:  ledger(36_000),
+		Brindle:  RouteConfig{LedgerConfig: ledger(36_000)},
 	}
 }
 
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
+	config.Routes = configfile.DefaultRoutes(path, config.Brindle)
 	err := configfile.Load(path, &config)
+	configfile.Resolve(path, config.Brindle.Key.Files()...)
+	config.Routes.Resolve(path, func(route *RouteConfig) []*string { return route.Key.Files() })
 	configfile.Resolve(path, &config.Deployment, &config.SignersCA)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
@@ -80,7 +96,12 @@ func (c Config) Validate() error {
 	if c.Patience.Duration <= 0 {
 		return errors.New("patience must be positive")
 	}
-	return errors.Join(feed.CheckURLs(c.Signers), c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Key.Validate(), c.Ops.Validate())
+	err := errors.Join(feed.CheckURLs(c.Signers), c.Ashgrove.validate("ashgrove"), c.Ops.Validate(),
+		c.Routes.Check(c.Brindle, func(name string, route RouteConfig) error { return route.validate(name) }))
+	if len(c.Routes) == 0 && c.Brindle.Key == (keys.Config{}) { // Otherwise only the network file says which keys are needed.
+		err = errors.Join(err, c.Key.Validate())
+	}
+	return err
 }
 
 func (l LedgerConfig) validate(name string) error {

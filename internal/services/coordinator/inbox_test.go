@@ -99,7 +99,7 @@ func TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft(t *testing.T) {
 				Daily: protocol.Amount(1+random.IntN(12)) * 1e6 * protocol.Unit, Burst: 600_000 * protocol.Unit, Refill: 10 * time.Second,
 			}
 			must.Do(node.Deploy(audittest.Deployment.Leg(protocol.Payouts), audittest.Admin, audittest.Admin, settings))
-			limits, user := DefaultConfig().Brindle, common.Address{1}
+			limits, user := DefaultConfig().Brindle.LedgerConfig, common.Address{1}
 			limits.MaxTxGas = gasOf(protocol.Deposits, limits, size)
 			source := audittest.New(t, user)
 			w := newRealInbox(t, newFeeds(route, size), node, source.Ashgrove, node, limits)
@@ -160,7 +160,7 @@ func TestEitherTokensMintsFillATransaction(t *testing.T) {
 			t.Parallel()
 			world := c.deploy(t)
 			f := newFeeds(world.Deployment.Leg(protocol.Deposits), uint64(world.Status(protocol.Brindle).CheckpointSize))
-			w := newRealInbox(t, f, world.Brindle, world.Ashgrove, world.Brindle, DefaultConfig().Brindle)
+			w := newRealInbox(t, f, world.Brindle, world.Ashgrove, world.Brindle, DefaultConfig().Brindle.LedgerConfig)
 			var payments []byte
 			for i := range 2_000 {
 				payments = protocol.AppendPayment(payments, crypto.CreateAddress(user, uint64(i)), protocol.Unit)

@@ -31,7 +31,7 @@ func newFiatInbox(t *testing.T) fiatInbox {
 	t.Parallel()
 	fiat := audittest.NewFiat(t, fiatPayer)
 	f := newFeeds(fiat.Deployment.Leg(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
-	return fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle), fiat}
+	return fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle.LedgerConfig), fiat}
 }
 
 // pay deposits a dollar for each of the first payees.

@@ -71,7 +71,7 @@ func TestAStandbyThatMissesHeadsSeesThroughASlowRival(t *testing.T) {
 	t.Parallel()
 	w := newTraffic(t, protocol.Deposits)
 	w.join(0, nil)
-	p := w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	p := w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig })
 	w.peers = w.peers[1:]
 	idle, longest := 0, 0
 	w.stranger = func(block uint64) uint64 {

@@ -14,7 +14,7 @@ func newMintBacklog(t *testing.T) (w *traffic, active, standby *peer) {
 	w = newTraffic(t, protocol.Deposits)
 	w.caps.Burst *= 10
 	w.run(2*time.Second, nil)
-	defaults := func(l *LedgerConfig) { *l = DefaultConfig().Brindle }
+	defaults := func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig }
 	active, standby = w.join(tick, defaults), w.join(tick, defaults)
 	w.arrive(30_000)
 	w.run(time.Minute, func() bool { return active.nonce > 3 })

@@ -124,7 +124,7 @@ func TestTheLogsOfManyMintsAreNotRead(t *testing.T) {
 	for fee, want := range map[int64]int{9_000_000 * price: 0, 300_000 * price: 1, 9_000_000*price - 1: 1} {
 		w, wei, reads := newWorld(t, protocol.Deposits, false), big.NewInt(params.Ether), 0
 		w.restart(func(o *Options) {
-			o.Destination, o.Limits = receiptCounter{funded{w.destination, wei}, &reads}, DefaultConfig().Brindle
+			o.Destination, o.Limits = receiptCounter{funded{w.destination, wei}, &reads}, DefaultConfig().Brindle.LedgerConfig
 		})
 		w.mineSigned(1, smalls(300)...)
 		w.expect("0: [300 0 0]")
@@ -143,7 +143,7 @@ func TestAnAbsurdPriceLeavesBatchesAsLargeAsNoPrice(t *testing.T) {
 	w.size, w.destination.Status.CheckpointSize = protocol.DefaultDepositCheckpointSize, protocol.DefaultDepositCheckpointSize
 	w.destination.MintGas = 1 << 40
 	w.destination.Mine()
-	w.restart(func(o *Options) { o.Limits = DefaultConfig().Brindle })
+	w.restart(func(o *Options) { o.Limits = DefaultConfig().Brindle.LedgerConfig })
 	w.mineSigned(1, smalls(1_000)...)
 	must.NoError(t, w.step())
 	if size := w.relayer.pending[0].size(); size < 430 || w.relayer.source.windows[0].appraised < size {
@@ -168,7 +168,7 @@ func TestAStandbyPricesASampleOfMintsAndSendsNoneAtThatPrice(t *testing.T) {
 	w.destination.MintGas = 9_000
 	w.destination.Mine()
 	node := &estimates{Client: w.destination}
-	w.restart(func(o *Options) { o.Limits, o.Destination = DefaultConfig().Brindle, node })
+	w.restart(func(o *Options) { o.Limits, o.Destination = DefaultConfig().Brindle.LedgerConfig, node })
 	w.mineSigned(1, smalls(32*pieceSize)...)
 	if w.expect(); node.count != 32/sampleEvery || w.relayer.failover.pace[0] < 1_400 {
 		t.Errorf("after %d estimates, it expects %d mints a block", node.count, w.relayer.failover.pace[0])

@@ -611,7 +611,7 @@ func TestAFullCheckpointFitsWithManySignatures(t *testing.T) {
 			}
 			w.destination.Mine()
 			w.restart(func(o *Options) { // These are also the limits of trestle relay.
-				o.Limits = [...]LedgerConfig{DefaultConfig().Ashgrove, DefaultConfig().Brindle}[direction.Destination()]
+				o.Limits = [...]LedgerConfig{DefaultConfig().Ashgrove, DefaultConfig().Brindle.LedgerConfig}[direction.Destination()]
 			})
 			w.mine(1, slices.Repeat([]protocol.Amount{small}, int(size))...)
 			for signer := range threshold {

@@ -72,7 +72,7 @@ func holdInTurn(t *testing.T, gap uint32) {
 	fiat.Move(protocol.Brindle, protocol.Ashgrove)
 
 	f := newFeeds(fiat.Deployment.Leg(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
-	w := fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle), fiat}
+	w := fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle.LedgerConfig), fiat}
 	w.observe(t, fiat.Ashgrove)
 	for _, seconds := range []uint64{3600, 540, 540, 540, 540, 31 * 3600} {
 		w.node.Wait(seconds)

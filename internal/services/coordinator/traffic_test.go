@@ -120,7 +120,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 func (w *traffic) join(roundTrip time.Duration, change func(*LedgerConfig)) *peer {
 	p := &peer{Client: w.destination, t: w, roundTrip: roundTrip, delays: rand.New(rand.NewPCG(3, uint64(len(w.peers)))),
 		reads: map[time.Duration][]func(){}, nonces: map[common.Hash]uint64{}}
-	limits := DefaultConfig().Brindle
+	limits := DefaultConfig().Brindle.LedgerConfig
 	if limits.MaxTxGas = 120_000_000; change != nil {
 		change(&limits)
 	}
@@ -484,7 +484,7 @@ func TestANearCoordinatorUsesEveryBlockOfTheMinter(t *testing.T) {
 	t.Parallel()
 	w := newTraffic(t, protocol.Deposits)
 	w.caps.Burst *= 10
-	active := w.join(tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	active := w.join(tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig })
 	w.arrive(50_000)
 	w.run(time.Minute, func() bool { return active.nonce > 0 })
 	before := active.nonce
@@ -504,7 +504,7 @@ func TestMintsKeepUpWhateverTheWayToTheBlockProducer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newTraffic(t, protocol.Deposits)
-			p := w.join(c.roundTrip, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+			p := w.join(c.roundTrip, func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig })
 			p.lag, p.jitter = c.lag, c.jitter
 			if w.run(3*time.Minute, nil); w.worstWait > 20*time.Second || p.reverted > 10 {
 				t.Errorf("a signed transfer waited %s, and %d batches reverted", w.worstWait, p.reverted)
@@ -528,7 +528,7 @@ func withEveryTenthBlockFull(t *testing.T) *traffic {
 func TestANearCoordinatorKeepsUpWhileSomeOfTheMintersBlocksAreFull(t *testing.T) {
 	t.Parallel()
 	w := withEveryTenthBlockFull(t)
-	w.join(2*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	w.join(2*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig })
 	w.run(2*time.Minute, nil)
 	must.NoError(t, w.lateness())
 }
@@ -537,7 +537,7 @@ func TestANearCoordinatorKeepsUpWhileSomeOfTheMintersBlocksAreFull(t *testing.T)
 func TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull(t *testing.T) {
 	t.Parallel()
 	w := withEveryTenthBlockFull(t)
-	p := w.join(10*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	p := w.join(10*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle.LedgerConfig })
 	p.lag, p.jitter = 7*tick, 3*tick
 	w.run(2*time.Minute, nil)
 	w.stranger = nil
@@ -744,7 +744,7 @@ func TestASlowStandbyDoesNotOutbidAFasterLeader(t *testing.T) {
 // leaves too few of the Minter's blocks for peak. Releases are on time, and mints catch up once the liar is gone.
 func TestOneGoodNodeAndOneLiarDelayOnlyMintsAndOnlyMeanwhile(t *testing.T) {
 	t.Parallel()
-	for direction, limits := range map[protocol.Direction]LedgerConfig{protocol.Deposits: DefaultConfig().Brindle, protocol.Payouts: DefaultConfig().Ashgrove} {
+	for direction, limits := range map[protocol.Direction]LedgerConfig{protocol.Deposits: DefaultConfig().Brindle.LedgerConfig, protocol.Payouts: DefaultConfig().Ashgrove} {
 		w := newTraffic(t, direction)
 		p := w.join(tick, func(l *LedgerConfig) { *l = limits })
 		for range 7 {

@@ -41,9 +41,12 @@ func Coordinator(ctx context.Context, path string) Report {
 	paying := func(l coordinator.LedgerConfig) ledgerSettings {
 		return ledgerSettings{urls: l.URLs, maxHeadAge: usualHeadAge, skew: usualSkew, spending: inBatches(l.MaxTxGas, l.MaxFeeGwei)}
 	}
+	route := func(r coordinator.RouteConfig) routeSettings {
+		return routeSettings{ledgerSettings: paying(r.LedgerConfig), key: r.Key}
+	}
 	return target{
-		deployment: config.Deployment, key: &config.Key, role: delivers, ops: config.Ops,
-		home: paying(config.Ashgrove), brindle: routeSettings{ledgerSettings: paying(config.Brindle)},
+		deployment: config.Deployment, key: &config.Key, hasKeyForEachRoute: true, role: delivers, ops: config.Ops,
+		home: paying(config.Ashgrove), brindle: route(config.Brindle), routes: settingsOf(config.Routes, route),
 		feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
 }

@@ -14,11 +14,11 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/feed"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/coordinator/serve"
 	"trestle.example/trestle/protocol"
 )
 
@@ -41,7 +41,7 @@ func RunCoordinator(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	svc, err := daemon.Open("hostile coordinator", config.Ops, config.Deployment, config.Key)
+	svc, routes, err := serve.Open("hostile coordinator", config)
 	if err != nil {
 		return err
 	}
@@ -50,17 +50,18 @@ func RunCoordinator(ctx context.Context, options Options) error {
 		return err
 	}
 
-	route := svc.Route(svc.Network[0])
-	ledgers := [2]coordinator.LedgerConfig{config.Ashgrove, config.Brindle}
-	for _, direction := range protocol.Directions {
-		h := &hostile{
-			lookout: newLookout(route, direction, [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}),
-			key:     svc.Key, tally: counts, limits: ledgers[direction.Destination()], plot: plot, pace: options.Pace,
-			votes: map[statement]map[protocol.Signature]common.Address{}, offers: map[uint64]*offer{},
-		}
-		svc.Loop(svc.Log, h.news, retryEvery, h.step)
-		for _, url := range config.Signers {
-			svc.Go(func(ctx context.Context) { h.gather(ctx, url) })
+	for _, route := range routes {
+		for _, direction := range protocol.Directions {
+			h := &hostile{
+				lookout: newLookout(route.Route, direction, [2][]string{route.Ledgers[0].URLs, route.Ledgers[1].URLs}),
+				key:     route.Key, tally: counts, limits: route.Ledgers[direction.Destination()], plot: plot, pace: options.Pace,
+				ledger: route.Ledger(direction.Destination()),
+				votes:  map[statement]map[protocol.Signature]common.Address{}, offers: map[uint64]*offer{},
+			}
+			route.Loop(route.Log, h.news, retryEvery, h.step)
+			for _, url := range route.Under(config.Signers...) {
+				route.Go(func(ctx context.Context) { h.gather(ctx, url) })
+			}
 		}
 	}
 	return svc.Run(ctx, nil)
@@ -69,6 +70,7 @@ func RunCoordinator(ctx context.Context, options Options) error {
 // hostile is a hostile coordinator's work on one direction.
 type hostile struct {
 	*lookout
+	ledger string // the destination's name
 	key    keys.Key
 	tally  *tally
 	limits coordinator.LedgerConfig
@@ -238,5 +240,5 @@ func (h *hostile) settle(ctx context.Context, next uint64) {
 }
 
 func (h *hostile) count(what string, n int) {
-	h.tally.add(h.route.Direction.Destination().String()+"_"+what, n)
+	h.tally.add(h.ledger+"_"+what, n)
 }
