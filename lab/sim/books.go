@@ -73,9 +73,9 @@ var (
 	transferEvent      = dollar.GetABI().Events[bindings.DollarTokenTransferEventName].ID
 )
 
-func openBooks(s protocol.Side, depths [protocol.Lanes]uint64) books {
-	b := books{depths: depths, consumed: deployment.Leg((1 - s).Outbound()).Origin()}
-	for lane, origin := range deployment.Leg(s.Outbound()).Origin() {
+func (w *world) openBooks(s protocol.Side, depths [protocol.Lanes]uint64) books {
+	b := books{depths: depths, consumed: w.deployment.Leg((1 - s).Outbound()).Origin()}
+	for lane, origin := range w.deployment.Leg(s.Outbound()).Origin() {
 		b.outbox[lane] = []*item{{Position: origin, final: true}}
 	}
 	return b

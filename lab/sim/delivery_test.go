@@ -248,7 +248,7 @@ func TestPeakKeepsP5AtAHighBaseFeeUnderGethsCap(t *testing.T) {
 func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.coordinators[1].gone = true
-		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.head().state.SetBalance(s.coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 		s.baseFee = 250 * gwei
 		s.serve(0)
 		s.run(12, 0)
@@ -264,7 +264,7 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeFromAFarNode(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.coordinators[1].gone = true
 		s.coordinators[0].congest(200 * time.Millisecond)
-		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.head().state.SetBalance(s.coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 		s.baseFee = 250 * gwei
 		s.serve(0)
 		s.run(12, 0)

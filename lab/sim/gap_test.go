@@ -35,7 +35,7 @@ func TestAGapInTheNoncesIsClosedBeforeMoreIsSent(t *testing.T) {
 			onVault(t, func(s *stage) {
 				s.coordinators[1].gone, s.baseFee = true, 400*gwei
 				s.serve(0)
-				s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+				s.head().state.SetBalance(s.coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 				s.run(1, 1) // Nothing is sent behind the first batch.
 				s.run(23, 0)
 				var lost []uint64
@@ -63,7 +63,7 @@ func TestPeakKeepsP5WhenRequestsOfGroupsAreLost(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.coordinators[1].gone, s.baseFee = true, 400*gwei
 		s.serve(0)
-		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(10_000, ether), 0)
+		s.head().state.SetBalance(s.coordinatorKeys[0].Address(), cost(10_000, ether), 0)
 		losses := map[uint64]int{}
 		link := s.coordinators[0].links[protocol.Ashgrove]
 		link.Client = lossyLink{link.Client, func(tx *types.Transaction, beside group) bool {

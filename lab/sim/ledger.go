@@ -29,9 +29,10 @@ const (
 	minBumpPct = 10
 )
 
-// ledger is the truth about one chain. Services see it only through a node.
+// ledger is the truth about one chain, as it concerns one route. Services see it only through a node.
 type ledger struct {
 	w *world
+	*producer
 	protocol.Side
 	protocol.End
 	terms
@@ -46,17 +47,22 @@ type ledger struct {
 	sizes []uint64
 	// deepest is the most confirmations that the admin has ever wished for.
 	deepest uint64
-	pool    []*transaction
 	// tagged is the finalized block, if the ledger is final by its tag.
 	tagged     uint64
 	tagStalled bool
 
+	// mistimed are the blocks since the last delivery in which a batch reverted because of the block's time.
+	mistimed []*block
+}
+
+// producer makes a chain's blocks. On Ashgrove every route has a view of them, with its own books.
+type producer struct {
+	views []*ledger
+	pool  []*transaction
+
 	// missed are the timestamps of blocks that are due and not yet made. From the tick stalledUntil on, pace are made at a time.
 	missed             []uint64
 	stalledUntil, pace int
-
-	// mistimed are the blocks since the last delivery in which a batch reverted because of the block's time.
-	mistimed []*block
 
 	halted  bool
 	baseFee int64
@@ -89,6 +95,7 @@ type transaction struct {
 	tip, feeCap int64
 	signed      bool
 	nonce       uint64
+	route       int // whose oracle judges it
 }
 
 type receipt struct {
@@ -104,7 +111,7 @@ func tip(blocks []*block) *block { return blocks[len(blocks)-1] }
 
 // call returns a person's transaction.
 func (l *ledger) call(from, to common.Address, data []byte) *transaction {
-	return &transaction{hash: l.w.freshHash(), from: from, to: to, data: data, gas: usersGas, tip: usualFee}
+	return &transaction{hash: l.w.freshHash(), from: from, to: to, data: data, gas: usersGas, tip: usualFee, route: l.w.route}
 }
 
 func (l *ledger) submit(tx *transaction) { l.pool = append(l.pool, tx) }
@@ -113,7 +120,7 @@ func (l *ledger) decode(signed *types.Transaction) *transaction {
 	return &transaction{
 		hash: signed.Hash(), from: must.Get(types.Sender(types.LatestSignerForChainID(l.evm.Rules.ChainID), signed)),
 		to: *signed.To(), data: signed.Data(), gas: signed.Gas(), signed: true, nonce: signed.Nonce(),
-		tip: saturate(signed.GasTipCap()), feeCap: saturate(signed.GasFeeCap()),
+		tip: saturate(signed.GasTipCap()), feeCap: saturate(signed.GasFeeCap()), route: l.w.route,
 	}
 }
 
@@ -188,7 +195,12 @@ func (l *ledger) mine() {
 }
 
 // lowestFork is as deep as the promises let a reorg go: it spares every block that has been final.
-func (l *ledger) lowestFork() uint64 { return l.settled }
+func (l *ledger) lowestFork() (fork uint64) {
+	for _, view := range l.views {
+		fork = max(fork, view.settled)
+	}
+	return fork
+}
 
 // reorg replaces the blocks after fork with one for each timestamp. Each orphaned transaction is lost, or pooled again.
 func (l *ledger) reorg(fork uint64, times []uint64, lose float64) {
@@ -218,9 +230,20 @@ func (l *ledger) reorg(fork uint64, times []uint64, lose float64) {
 }
 
 func (l *ledger) publish(blocks []*block, fork uint64) {
-	l.history = append(l.history, branch{l.w.ticks, blocks, l.tagged})
-	l.settled = max(l.settled, l.finalBlock(l.head().Number, 0).Number)
-	l.w.oracle.published(l, fork)
+	for _, view := range l.views {
+		own := blocks
+		if view != l {
+			if own = view.chain(); fork < view.head().Number {
+				own = slices.Clone(own[:fork+1])
+			}
+			for _, b := range blocks[fork+1:] {
+				own = append(own, view.blocks[b.Hash])
+			}
+		}
+		view.history = append(view.history, branch{l.w.ticks, own, view.tagged})
+		view.settled = max(view.settled, view.finalBlock(view.head().Number, 0).Number)
+		view.w.oracle.published(view, fork)
+	}
 }
 
 // moveTag may bring the tag up to tagDistance blocks below the last lane's confirmations. It does so without a new block.
@@ -283,9 +306,12 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 		}
 		waiting = slices.Delete(waiting, i, i+1)
 	}
-	b.books = l.w.oracle.enter(l, parent.books, b)
-	l.blocks[b.Hash] = b
-	return b
+	for _, view := range l.views {
+		own := new(*b)
+		own.books = view.w.oracle.enter(view, view.blocks[parent.Hash].books, own)
+		view.blocks[b.Hash] = own
+	}
+	return l.blocks[b.Hash]
 }
 
 func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transaction) receipt {
@@ -299,7 +325,7 @@ func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transacti
 }
 
 // timelessCalls do not depend on the block's time.
-var timelessCalls = [][]byte{dollar.PackBalanceOf(deployment.Ashgrove.Custodian), escrow.PackTotalOwed(), escrow.PackPayoutRules(), dollar.PackTotalSupply()}
+var timelessCalls = [][]byte{dollar.PackBalanceOf(castOf(0).deployment.Ashgrove.Custodian), escrow.PackTotalOwed(), escrow.PackPayoutRules(), dollar.PackTotalSupply()}
 
 // view runs a call that has no sender.
 func (l *ledger) view(b *block, to common.Address, input []byte) ([]byte, error) {

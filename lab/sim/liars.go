@@ -19,8 +19,8 @@ import (
 
 var outsider = evmtest.Key("outsider")
 
-func sign(key keys.Key, at folio, checkpoint protocol.Checkpoint) protocol.Signature {
-	return protocol.NewSignature(must.Get(key.Sign(deployment.Leg(at.source.Outbound()).Digest(at.epoch, checkpoint))))
+func (w *world) sign(key keys.Key, at folio, checkpoint protocol.Checkpoint) protocol.Signature {
+	return protocol.NewSignature(must.Get(key.Sign(w.deployment.Leg(at.source.Outbound()).Digest(at.epoch, checkpoint))))
 }
 
 // lie answers a feed's request in one of the ways that could fool a careless coordinator.
@@ -47,23 +47,23 @@ func (s *signerHost) lie(source protocol.Side, query protocol.FeedQuery) protoco
 	case 0: // noise
 		copy(signed.Signature[:], slices.Concat(w.freshHash().Bytes(), w.freshHash().Bytes()[:31], []byte{0, 27}))
 	case 1:
-		signed.Signature = sign(outsider, at, next)
+		signed.Signature = w.sign(outsider, at, next)
 	case 2: // another signer's
 		if honest := w.oracle.signatures[statement{at, next}]; len(honest) > 0 {
 			signed.Signature = honest[pick(w, slices.SortedFunc(maps.Keys(honest), common.Address.Cmp)...)]
 		}
 	case 3: // its own, in the form that the contracts refuse
-		signed.Signature = sign(s.key.Key, at, next)
+		signed.Signature = w.sign(s.key.Key, at, next)
 		high := signed.Signature[32:64]
 		new(big.Int).Sub(crypto.S256().Params().N, new(big.Int).SetBytes(high)).FillBytes(high)
 		signed.Signature[64] ^= 27 ^ 28
 	case 4:
-		signed.Signature = sign(s.key.Key, folio{source, at.epoch + 1}, next)
+		signed.Signature = w.sign(s.key.Key, folio{source, at.epoch + 1}, next)
 	case 5:
 		signed.Lanes[w.between(0, 2)] = protocol.Position{Count: pick(w, 0, next[0].Count, math.MaxUint64), Hash: w.freshHash()}
-		signed.Signature = sign(s.key.Key, at, signed.Lanes)
+		signed.Signature = w.sign(s.key.Key, at, signed.Lanes)
 	default: // the truth, though perhaps too soon
-		signed.Signature = sign(s.key.Key, at, next)
+		signed.Signature = w.sign(s.key.Key, at, next)
 	}
 	*list = slices.Repeat([]protocol.SignedCheckpoint{signed}, w.between(1, 3))
 	return page
@@ -171,7 +171,7 @@ func (w *world) signedDelivery(l *ledger, stolen []keys.Key, furthest bool) (d d
 	}
 	d.signatures = maps.Clone(w.oracle.signatures[statement{at, d.Checkpoint}])
 	for _, key := range stolen {
-		d.signatures[key.Address()] = sign(key, at, d.Checkpoint)
+		d.signatures[key.Address()] = w.sign(key, at, d.Checkpoint)
 	}
 	for lane, end := range d.Checkpoint {
 		// With an entry too many, since overlap is allowed.
@@ -195,7 +195,7 @@ func (w *world) forgery(l *ledger, stolen []keys.Key) delivery {
 		d.AddTo(lane, entry)
 	}
 	for _, key := range stolen {
-		d.signatures[key.Address()] = sign(key, folio{l.other().Side, l.status().Epoch}, d.Checkpoint)
+		d.signatures[key.Address()] = w.sign(key, folio{l.other().Side, l.status().Epoch}, d.Checkpoint)
 	}
 	return d
 }

@@ -65,7 +65,9 @@ func (o *oracle) published(l *ledger, fork uint64) {
 		o.w.record(l.ChainID, b.Number, b.Time)
 		o.finalize(l, b.Number)
 		for _, r := range b.receipts {
-			o.included(l, b, r)
+			if r.tx.route == o.w.route {
+				o.included(l, b, r)
+			}
 		}
 		for _, e := range b.books.endings {
 			o.ended(l, b, e)
@@ -275,10 +277,10 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 	l := n.ledger
 	o.w.record(tx.hash[:])
 	beyond := (tx.gas > l.limits.MaxTxGas && !l.repriced) || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
-	if beyond && tx.from != monitorKey.Address() {
+	if beyond && tx.from != o.w.monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
 	}
-	if tx.from == monitorKey.Address() {
+	if tx.from == o.w.monitorKey.Address() {
 		return
 	}
 	if n.host.misled() {
@@ -310,7 +312,7 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 }
 
 func (o *oracle) coordinatorOf(tx *transaction) *coordinatorHost {
-	return o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == tx.from })]
+	return o.w.coordinators[slices.IndexFunc(o.w.coordinatorKeys, func(key keys.Key) bool { return key.Address() == tx.from })]
 }
 
 // included holds an honest coordinator to batches that fail only because the ledger has moved on.
@@ -327,8 +329,8 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			l.Side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, bridge.Explain(r.Err), b.books.tip(), b.books.consumed)
 	}
 	switch {
-	case r.tx.from == monitorKey.Address() && r.tx.to == r.tx.from: // It asked for a block.
-	case r.tx.from == monitorKey.Address():
+	case r.tx.from == o.w.monitorKey.Address() && r.tx.to == r.tx.from: // It asked for a block.
+	case r.tx.from == o.w.monitorKey.Address():
 		if !o.wronged {
 			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.Side)
 		}
@@ -341,7 +343,7 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 		o.w.reached("room claimed")
 	case r.tx.isReservation() && r.Err == nil:
 		o.w.reached("turn reserved")
-	case r.tx.from == coordinatorKeys[1].Address() && r.Err == nil:
+	case r.tx.from == o.w.coordinatorKeys[1].Address() && r.Err == nil:
 		o.w.reached("standby delivered")
 	case r.tx.signed && r.Err != nil:
 		o.w.reached("batch reverted: " + errorName(r.Err))

@@ -87,7 +87,7 @@ func TestPeakKeepsP5WithVersion1sCheckpointSizesAndUnlistedCoordinators(t *testi
 		for _, perSecond := range []int{1, peak} {
 			t.Run(fmt.Sprint(side, "/", perSecond), func(t *testing.T) {
 				withCheckpointsOf(t, side, size, func(s *stage) {
-					for _, key := range coordinatorKeys {
+					for _, key := range s.coordinatorKeys {
 						if s.status().HasSlot() {
 							s.submit(s.call(admin, s.status().Contracts.Slot, slot.PackSetListed(key.Address(), false)))
 						}

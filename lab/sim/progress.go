@@ -111,7 +111,7 @@ func (w *world) demandUpTo(l *ledger, last func(lane int) *block) {
 // hasPaused reports that a near coordinator delivered in the Minter's block before the head, and that the head has
 // neither a batch of its own nor a rival's delivery, although the caps have room.
 func (l *ledger) hasPaused() bool {
-	isOurs := func(r receipt) bool { return slices.Contains(evmtest.Addresses(coordinatorKeys...), r.tx.from) }
+	isOurs := func(r receipt) bool { return slices.Contains(evmtest.Addresses(l.w.coordinatorKeys...), r.tx.from) }
 	hasRoom := true
 	for lane := range protocol.Lanes {
 		next, fits := l.waiting(lane)

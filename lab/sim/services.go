@@ -24,11 +24,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-var (
-	signerKeys      = []keys.Key{evmtest.Key("signer", 0), evmtest.Key("signer", 1), evmtest.Key("signer", 2), evmtest.Key("signer", 3), evmtest.Key("signer", 4)}
-	coordinatorKeys = []keys.Key{evmtest.Key("coordinator", 0), evmtest.Key("coordinator", 1)}
-	monitorKey      = evmtest.Key("monitor")
-)
+var signerKeys = []keys.Key{evmtest.Key("signer", 0), evmtest.Key("signer", 1), evmtest.Key("signer", 2), evmtest.Key("signer", 3), evmtest.Key("signer", 4)}
 
 const (
 	monitorName = "monitor"
@@ -151,7 +147,7 @@ func (s *signerHost) step(source protocol.Side) {
 	}()
 	isNew := s.attesters[source] == nil
 	if isNew {
-		s.attesters[source] = signer.NewAttester(deployment.Leg(source.Outbound()), s.links[source], s.links[1-source],
+		s.attesters[source] = signer.NewAttester(s.w.deployment.Leg(source.Outbound()), s.links[source], s.links[1-source],
 			s.key, store{s.disk, source}, signer.DefaultConfig().Ashgrove.MaxHeadAge.Duration)
 	}
 	ctx, attester, loops := context.Background(), s.attesters[source], &s.loops[source]
@@ -290,11 +286,11 @@ func (c *coordinatorHost) step(source protocol.Side) {
 	}
 	if c.relayers[source] == nil {
 		c.relayers[source] = coordinator.NewRelayer(coordinator.Options{
-			Route: deployment.Leg(source.Outbound()), Source: c.links[source],
+			Route: c.w.deployment.Leg(source.Outbound()), Source: c.links[source],
 			Destination:  &planWatcher{link: c.links[1-source], node: c.nodes[1-source]},
 			RotateSource: c.nodes[source].rotate,
 			Background:   func(task func()) { c.reads[source] = append(c.reads[source], &backgroundRead{task: task}) },
-			Key:          coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
+			Key:          c.w.coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
 		})
 	}
@@ -459,7 +455,7 @@ func (m *monitorHost) step() {
 		if least := &config.Ashgrove.MinBlockTime.Duration; time.Duration(m.w.ledgers[protocol.Ashgrove].blockTicks)*time.Second < *least {
 			*least = time.Second
 		}
-		m.monitor = monitor.New(config, deployment, [2]ethrpc.Client{m.ledger(protocol.Ashgrove), m.ledger(protocol.Brindle)}, monitorKey, memory)
+		m.monitor = monitor.New(config, m.w.deployment, [2]ethrpc.Client{m.ledger(protocol.Ashgrove), m.ledger(protocol.Brindle)}, m.w.monitorKey, memory)
 	}
 	ended := m.run(&m.loop, func() { m.complain(protocol.Ashgrove, m.monitor.Step(context.Background(), m.now())) })
 	memory := m.monitor.Memory()

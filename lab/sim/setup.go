@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -37,8 +39,29 @@ var (
 	shunned  = common.Address{0x5b} // blocklisted on Ashgrove, and refused on Brindle
 	users    = []common.Address{{0xc1}, {0xc2}, {0xc3}}
 
-	deployment = evmtest.Deployment(admin, 1, 2)
+	dollarAddress = crypto.CreateAddress(admin, 0)
 )
+
+const homeID = 1
+
+// cast is a route's contracts, and the keys that send for it.
+type cast struct {
+	deployer        common.Address
+	deployment      protocol.Deployment
+	coordinatorKeys []keys.Key
+	monitorKey      keys.Key
+}
+
+func castOf(route int) cast {
+	c := cast{deployer: admin, monitorKey: evmtest.Key("monitor")}
+	if route > 0 {
+		c.deployer, c.monitorKey = common.Address{0xde, byte(route)}, evmtest.Key("monitor", route)
+	}
+	c.deployment = evmtest.Deployment(c.deployer, homeID, homeID+1+uint64(route))
+	c.deployment.Ashgrove.Token = dollarAddress
+	c.coordinatorKeys = []keys.Key{evmtest.Key("coordinator", 2*route), evmtest.Key("coordinator", 2*route+1)}
+	return c
+}
 
 // terms are one ledger's settings at the start of a run. The depths are its outbox's, and the checkpoint size its inbox's.
 type terms struct {
@@ -111,17 +134,18 @@ func (w *world) drawLimits(limits coordinator.LedgerConfig, checkpointSize uint6
 }
 
 func (w *world) newLedger(s protocol.Side, t terms) *ledger {
-	end := deployment.Leg(s.Outbound()).Source
+	end := w.deployment.Leg(s.Outbound()).Source
 	clock := w.now.Add(t.clockError - time.Second)
 	chain := evmtest.NewChain(end.ChainID, &clock)
 	if t.isArbitrum {
 		chain.EmulateArbitrum()
 	}
-	l := &ledger{w: w, Side: s, End: end, terms: t, evm: chain.EVM, baseFee: usualFee, sizes: []uint64{t.checkpointSize}, deepest: t.depths[2]}
+	l := &ledger{w: w, Side: s, End: end, terms: t, evm: chain.EVM, sizes: []uint64{t.checkpointSize}, deepest: t.depths[2]}
+	l.producer = &producer{baseFee: usualFee, views: []*ledger{l}}
 	l.deploy(chain)
 	genesis := &block{
 		Header: ethrpc.Header{Hash: w.freshHash(), Time: chain.Tip().Time, BaseFee: big.NewInt(usualFee)},
-		state:  chain.Tip().State, books: openBooks(s, t.depths), answers: map[string][]byte{}, timeless: map[string][]byte{},
+		state:  chain.Tip().State, books: w.openBooks(s, t.depths), answers: map[string][]byte{}, timeless: map[string][]byte{},
 	}
 	l.history, l.blocks = []branch{{blocks: []*block{genesis}}}, map[common.Hash]*block{genesis.Hash: genesis}
 	return l
@@ -143,19 +167,19 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 	} else {
 		call(admin, l.Custodian, backed.PackSetRefused(shunned, true))
 	}
-	for _, account := range slices.Concat(users, []common.Address{admin, attacker, monitorKey.Address()}) {
+	for _, account := range slices.Concat(users, []common.Address{admin, attacker, l.w.monitorKey.Address()}) {
 		chain.Tip().State.SetBalance(account, new(uint256.Int).Lsh(uint256.NewInt(1), 72), 0)
 	}
-	for _, key := range coordinatorKeys {
+	for _, key := range l.w.coordinatorKeys {
 		chain.Tip().State.SetBalance(key.Address(), cost(coordinatorEther, params.Ether), 0)
 	}
-	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), monitorKey.Address())
+	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), l.w.monitorKey.Address())
 	settings.Confirmations, settings.CheckpointSize, settings.Caps, settings.Timelock = narrow(l.depths), uint32(l.checkpointSize), l.caps, timelock
-	settings.Coordinators = evmtest.Addresses(coordinatorKeys...)
+	settings.Coordinators = evmtest.Addresses(l.w.coordinatorKeys...)
 	if l.tagDistance > 0 {
 		settings.FinalityTag = protocol.TagFinalized
 	}
-	must.Do(chain.Deploy(deployment.Leg(l.Outbound()), admin, admin, settings, setup...))
+	must.Do(chain.Deploy(l.w.deployment.Leg(l.Outbound()), l.w.deployer, admin, settings, setup...))
 	if l.Side == protocol.Brindle {
 		for _, user := range users {
 			chain.SetBalance(l.Token, user, uint64(fortune))

@@ -53,7 +53,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), coverage: Coverage{}, digest: sha256.New(), trace: trace}
+	w := (&run{random: rand.New(rand.NewPCG(seed, 0)), coverage: Coverage{}, digest: sha256.New(), trace: trace}).addRoute()
 	w.now = time.Unix(1_800_000_000+int64(w.between(0, secondsInADay)), 0)
 	return w
 }

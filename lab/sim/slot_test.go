@@ -26,7 +26,7 @@ func onMinter(t *testing.T, play func(*stage)) {
 }
 
 func (s *stage) fund() {
-	for _, key := range coordinatorKeys {
+	for _, key := range s.coordinatorKeys {
 		s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 	}
 }
@@ -63,7 +63,7 @@ func (s *stage) hogLanes(lanes []int, helpers []keys.Key, limits ...uint32) {
 			others[lane] = from[lane]
 			d, _ := s.trueDelivery(others, goals[0])
 			for _, key := range helpers {
-				d.signatures[key.Address()] = sign(key, folio{protocol.Ashgrove, 0}, goals[0])
+				d.signatures[key.Address()] = s.sign(key, folio{protocol.Ashgrove, 0}, goals[0])
 			}
 			d.limit = &limit
 			tx := d.to(s.ledger, tip)
@@ -79,7 +79,7 @@ func (s *stage) pester() { s.hog(1) }
 // honestBatch returns a coordinator's transaction from the mempool, or nil.
 func (s *stage) honestBatch() *transaction {
 	for _, tx := range s.pool {
-		if tx.from == coordinatorKeys[0].Address() || tx.from == coordinatorKeys[1].Address() {
+		if tx.from == s.coordinatorKeys[0].Address() || tx.from == s.coordinatorKeys[1].Address() {
 			return tx
 		}
 	}

@@ -14,26 +14,39 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// world is one run. All that varies comes from random, and nothing here may range over a map or read a real clock.
-type world struct {
+// run is what the routes of one run share. All that varies comes from random, and nothing here may range over a map or read a real clock.
+type run struct {
 	random *rand.Rand
 	now    time.Time
 	ticks  int
 	hashes int
 
+	routes []*world
+	// actors each get a turn in every tick.
+	actors   []func()
+	troubles []trouble
+
+	coverage Coverage
+	digest   hash.Hash
+	trace    io.Writer
+}
+
+// world is one route of a run, with its own services and its own oracle.
+type world struct {
+	*run
+	cast
+	route int
+
 	ledgers      [2]*ledger
 	signers      []*signerHost
 	coordinators []*coordinatorHost
 	monitor      *monitorHost
-	// actors each get a turn in every tick.
-	actors []func()
 
 	hasTags     bool // One ledger or both are final by a tag.
 	isSpreadOut bool // Hosts may be far from their nodes.
 
 	traffic   traffic
 	wishes    [2]wishes
-	troubles  []trouble
 	hostility float64    // the chance, each tick, that a hostile coordinator acts
 	dawdling  int        // if not zero, a rival delivers one checkpoint in every so many blocks
 	thievery  [2]float64 // and that a thief does, on either ledger
@@ -45,10 +58,13 @@ type world struct {
 	// adjust, if set, changes the terms that the seed has drawn.
 	adjust func(protocol.Side, *terms)
 
-	oracle   *oracle
-	coverage Coverage
-	digest   hash.Hash
-	trace    io.Writer
+	oracle *oracle
+}
+
+func (r *run) addRoute() *world {
+	w := &world{run: r, route: len(r.routes), cast: castOf(len(r.routes))}
+	r.routes = append(r.routes, w)
+	return w
 }
 
 func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
@@ -68,7 +84,7 @@ func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
 		w.ledgers[s], w.wishes[s] = l, wishes{caps: t.caps, depths: t.depths, checkpointSize: t.checkpointSize}
 		w.actors = append(w.actors,
 			func() {
-				if !l.halted && w.ticks%l.blockTicks == 0 {
+				if l == l.views[0] && !l.halted && w.ticks%l.blockTicks == 0 {
 					w.wakeCoordinators(l)
 					w.dawdle(l) // at the last moment, so that it never misses a block that it wants
 					l.produce()
@@ -87,7 +103,7 @@ func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
 		w.signers = append(w.signers, s)
 		w.actors = append(w.actors, func() { s.step(protocol.Ashgrove) }, func() { s.step(protocol.Brindle) })
 	}
-	for index := range coordinatorKeys {
+	for index := range w.coordinatorKeys {
 		c := w.newCoordinator(index)
 		w.coordinators = append(w.coordinators, c)
 		w.actors = append(w.actors, func() { c.step(protocol.Ashgrove) }, func() { c.step(protocol.Brindle) })
@@ -111,9 +127,11 @@ func (w *world) tick() {
 }
 
 func (w *world) killThreads() {
-	if w.monitor != nil {
-		for _, h := range w.hosts() {
-			h.killThreads()
+	for _, route := range w.routes {
+		if route.monitor != nil {
+			for _, h := range route.hosts() {
+				h.killThreads()
+			}
 		}
 	}
 }
