@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/treasury -run TestTheTreasuryGoesOnAfterAReorgHasDroppedARecoverysCutAndAllLinksBeforeIt
 
 # The treasury stops, with no call for a recovery, if too deep a reorg takes its whole chain after a loss
@@ -8,4 +8,4 @@ Deposits then stayed `queued` with `ledger_busy` for good, and a payment in doub
 
 **Cause,** by reading. The ledger's chain ends at zero. `KnowsLink` counts zero as known, so the watch in `treasury/watch.go` rewinds and does not mark the database as stale. But the database has no batch that follows zero.
 
-**Left to try.** Have the watch ask for a recovery whenever `BatchAfter` finds nothing for the ledger's last link, even if that is zero. Running `trestle gateway recover` by hand has not been tried.
+**Fix.** The leader asks for a recovery whenever no batch follows the ledger's last link, even if that is zero. The test then runs the recovery, and the waiting deposit is paid once.

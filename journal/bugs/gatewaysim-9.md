@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/treasury -run TestAFailedOrderThatIsDeliveredAfterADeepReorgIsListed
 
 # An order that failed after too deep a reorg can still be delivered, and is in no list
@@ -8,4 +8,5 @@ A reorg that is deeper than a lane waits drops the transaction before the delive
 
 **Cause.** When the order fails, the two ledgers agree, and the attestation is on neither. The failure rests on a block of the new branch, so the check of ends passes it.
 
-**Left to try.** After each repair, compare its orphans with the orders that were given up since its fork, and put the like ones in doubt. The store has no index from a sender, recipient and amount to such orders, so it would read the events.
+**Fix.** Once a repair is final, the leader and `trestle gateway doubts` compare its orphans with all failed and cancelled orders that are stored, and put the like ones in doubt. The state records the repair, so that
+an order which an operator has settled is not listed again. No ledger says whose an orphan was, so an older order with the same sender, recipient and amount is listed too.

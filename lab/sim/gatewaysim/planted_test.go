@@ -40,7 +40,7 @@ var bugs = []struct {
 	},
 	{
 		"guard-3: an order is cancelled while the ledger will still pay it", gatewaysim.Storm, "false failure",
-		[]edit{{gateway + "store/payments.go", "Status: payments.Cancelled}); p.Request.Order != nil {", "Status: payments.Cancelled}); false {"}},
+		[]edit{{gateway + "payment/next.go", "if !s.IsOrder {", "if true {"}},
 	},
 	{
 		"yard-1: a payment that was delivered and then dropped is sent again", gatewaysim.DeepReorg, "paid twice",

@@ -23,6 +23,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -238,9 +239,9 @@ func (p *process) recover(cancel []string) error {
 // settleDoubts is `trestle gateway doubts`, and then `trestle gateway settle`.
 func (p *process) settleDoubts(decide func(payments.Payment) (decision string)) error {
 	return p.command(func(config recovery.Config) error {
-		decisions := map[string]recovery.Decision{}
+		decisions := map[string]payment.Decision{}
 		err := recovery.Doubts(p.life, config, func(d *recovery.Doubt) error {
-			decisions[d.ID] = recovery.Decision(decide(d.Payment))
+			decisions[d.ID] = payment.Decision(decide(d.Payment))
 			fmt.Fprintf(p, "%s (%s) is %s, and in doubt: %s. The decision is %s", d.IdempotencyKey, d.ID, d.Status, d.Evidence(), decisions[d.ID])
 			return nil
 		})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
@@ -48,7 +47,6 @@ type Dispatcher struct {
 	isLeader  atomic.Bool
 	gaveWayAt atomic.Pointer[time.Time]
 	startedAt time.Time
-	sample    atomic.Pointer[payments.Candidate]             // a payment that the hook has allowed lately, or nil
 	reachedAt [len(protocol.Sides)]atomic.Pointer[time.Time] // when each ledger last showed a current block
 }
 

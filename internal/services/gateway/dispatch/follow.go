@@ -39,15 +39,17 @@ type follower struct {
 	queue store.Queue
 
 	mu         sync.Mutex
-	open       []*followed // roughly oldest first
-	flying     int
+	open       []*followed         // roughly oldest first
+	flying     map[int64]*followed // by number
 	visiting   [errands]int
 	reviewedAt time.Time
 }
 
 // followed is an open batch.
 type followed struct {
-	number int64
+	number  int64
+	size    int
+	takenAt time.Time
 	findings
 	isStale       bool // It has changed since its last visit began.
 	isVisited     bool
@@ -71,22 +73,27 @@ type findings struct {
 func (f *follower) add(b *followed) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.open = append(f.open, b); b.isInFlight {
-		f.flying++
-	}
-	f.export()
+	f.open = append(f.open, b)
+	f.noteFlight(b)
 }
 
-func (f *follower) export() {
-	f.metrics.inFlight.WithLabelValues(f.queue.String()).Set(float64(f.flying))
-	f.metrics.open.WithLabelValues(f.queue.String()).Set(float64(len(f.open)))
-}
-
-// inFlight counts the batches that are waiting for a block.
-func (f *follower) inFlight() int {
+// inFlight sums up the batches that are waiting for a block.
+func (f *follower) inFlight() (sum flight) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.flying
+	for _, b := range f.flying {
+		sum.batches, sum.payments, sum.longest = sum.batches+1, sum.payments+b.size, max(sum.longest, time.Since(b.takenAt))
+	}
+	return sum
+}
+
+// noteFlight takes in whether a batch is in flight. The caller holds mu.
+func (f *follower) noteFlight(b *followed) {
+	if delete(f.flying, b.number); b.isInFlight {
+		f.flying[b.number] = b
+	}
+	f.metrics.inFlight.WithLabelValues(f.queue.String()).Set(float64(len(f.flying)))
+	f.metrics.open.WithLabelValues(f.queue.String()).Set(float64(len(f.open)))
 }
 
 // lowerToFollowed lowers some final blocks to those with which all open batches agree.
@@ -198,11 +205,6 @@ func (f *follower) conclude(b *followed, why errand, found findings, err error) 
 		f.open = slices.DeleteFunc(f.open, func(other *followed) bool { return other == b })
 	}
 	b.isStale = b.isStale || b.isJustCarried && found.lacksOrder
-	if b.isInFlight {
-		f.flying--
-	}
-	if b.findings = found; b.isInFlight {
-		f.flying++
-	}
-	f.export()
+	b.findings = found
+	f.noteFlight(b)
 }

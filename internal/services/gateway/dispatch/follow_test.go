@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -44,7 +45,7 @@ func TestAReorgMovesAPaymentBackOnEitherLedger(t *testing.T) {
 		w.await(3*time.Second, payments.Sent, "depth", ids...)
 		w.Halt(protocol.Brindle, true)
 		w.Reorg(protocol.Brindle, 2, random)
-		w.await(time.Second, payments.Sending, store.LedgerBusy, ids...)
+		w.await(time.Second, payments.Sending, payment.LedgerBusy, ids...)
 		rival := bridge.Minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar + 1)), ChainId: common.Big1, Recipient: shop})
 		w.Submit(protocol.Brindle, evmtest.Tx{From: alice.Address(), To: w.Deployment.Brindle.Bridge, Data: rival}) // An equal entry takes its number.
 		w.Halt(protocol.Brindle, false)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -45,7 +46,7 @@ type carried struct {
 func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *leader {
 	l := &leader{Dispatcher: d, term: term, end: end}
 	for _, queue := range store.Queues {
-		l.followers[queue] = &follower{leader: l, queue: queue}
+		l.followers[queue] = &follower{leader: l, queue: queue, flying: map[int64]*followed{}}
 	}
 	return l
 }
@@ -61,7 +62,7 @@ func (l *leader) start(ctx context.Context) error {
 			l.carriers[queue] = carrier
 		}
 		if releaser, releases := carrier.(Releaser); releases {
-			releaser.OnUnpaid(func(number int64, unpaid []int64) { l.note(carried{number, unpaid, l.term.Release}) })
+			releaser.OnUnpaid(func(number int64, unpaid []int64) { l.note(carried{number, unpaid, l.release}) })
 		}
 	}
 	uncarried, err := l.inherit(ctx)
@@ -158,7 +159,7 @@ func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
 // that an earlier leader left would take the nodes and the database away from sealing.
 func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {
 	for _, batch := range batches {
-		b := &followed{number: batch.Number, findings: findings{isInFlight: isInFlight(batch)}}
+		b := &followed{number: batch.Number, size: len(batch.Members), takenAt: time.Now(), findings: findings{isInFlight: isInFlight(batch)}}
 		if slices.ContainsFunc(batch.Members, isExpected) {
 			b.watch, b.isStale = l.tracker.NextBlock(batch.Queue.Source()), areInherited || batch.IsCarried
 		}
@@ -175,7 +176,7 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 func (l *leader) carry(ctx context.Context, batch store.Batch) {
 	number, queue := batch.Number, batch.Queue
 	save := func(ctx context.Context, number int64, unpaid []int64) error {
-		if len(unpaid) > 0 && queue < store.SponsoredDeposits {
+		if len(unpaid) > 0 && !queue.IsSponsored() {
 			asOf, err := l.options.Client.FinalAsOf(ctx, queue.Source())
 			if err == nil {
 				err = l.term.NoteReturns(ctx, number, unpaid, asOf)
@@ -187,6 +188,11 @@ func (l *leader) carry(ctx context.Context, batch store.Batch) {
 		return l.term.Carried(ctx, number, unpaid)
 	}
 	l.carriers[queue].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) })
+}
+
+// release puts some members back in their queue, while their batch still has others to send.
+func (l *leader) release(ctx context.Context, number int64, unpaid []int64) error {
+	return l.term.Record(ctx, number, store.Reports(unpaid, payment.Returned{}))
 }
 
 // carryAgain gives a batch of orders back to its carrier, which alone sends them, or finds that they have expired or were delivered.

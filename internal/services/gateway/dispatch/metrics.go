@@ -66,14 +66,6 @@ func (m metrics) noteSealed(queue store.Queue, plan Plan, took time.Duration) {
 	m.count(queue, counts)
 }
 
-func (m metrics) noteChanges(queue store.Queue, changes map[int64]payments.Progress) {
-	counts := map[payments.Status]int{}
-	for _, progress := range changes {
-		counts[progress.Status]++
-	}
-	m.count(queue, counts)
-}
-
 func (m metrics) count(queue store.Queue, counts map[payments.Status]int) {
 	for status, count := range counts {
 		m.changes.WithLabelValues(queue.String(), string(status)).Add(float64(count))

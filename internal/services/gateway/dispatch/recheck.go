@@ -3,12 +3,15 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -45,6 +48,47 @@ func Recheck(ctx context.Context, tracker *following.Tracker, db *store.Store) e
 		err = errors.Join(err, db.AddCheckpoint(ctx, store.Checkpoint{Event: checked.Event, Blocks: branches.Final}))
 	}
 	return err
+}
+
+// DoubtLateOrphans puts the given-up orders of a ledger in doubt that are like a transfer which its last repair has let stand.
+// It does nothing unless that repair is final and new. Any program may call it.
+func DoubtLateOrphans(ctx context.Context, nodes *sending.Client, tracker *following.Tracker, db *store.Store, side protocol.Side) error {
+	repair := store.Compared{Block: tracker.RepairedAt(side), At: time.Now()}
+	if repair.Block == 0 || tracker.AwaitsFinalRepair(side) {
+		return nil
+	}
+	last, err := db.Compared(ctx, side)
+	if err != nil || last.Block == repair.Block {
+		return err
+	}
+	for after := int64(0); ; {
+		orders, err := db.GivenUpOrders(ctx, side, after)
+		if err != nil {
+			return err
+		} else if len(orders) == 0 {
+			return db.SaveCompared(ctx, side, repair)
+		}
+		since, err := db.FirstAccepted(ctx, orders)
+		if err != nil {
+			return err
+		}
+		orphans, err := nodes.OrphansSince(ctx, side, slices.MaxFunc([]time.Time{since, last.At}, time.Time.Compare))
+		if errors.Is(err, following.ErrUnrepaired) { // The next repair is compared in its turn.
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read what a repair has let stand: %w", err)
+		}
+		var alike []int64
+		paid := store.PaidAmong(orphans)
+		for i := range orders {
+			if after = orders[i].Seq; len(paid.Like(orders[i].Queue, new(orders[i].AsMember()))) > 0 {
+				alike = append(alike, after)
+			}
+		}
+		if err := db.Record(ctx, store.NoBatch, store.Reports(alike, payment.Doubted{Why: payment.LikeLateOrphan})); err != nil {
+			return err
+		}
+	}
 }
 
 // lastStanding returns the newest checkpoint whose blocks the ledgers have, or zero, and drops the later ones.
@@ -94,7 +138,7 @@ func recheckEnds(ctx context.Context, tracker *following.Tracker, branches *foll
 	if maps.DeleteFunc(ends.BySeq, func(seq int64, end payments.Progress) bool { return stands[end.AsOf] && !mayBeRevived(seq) }); len(ends.BySeq) == 0 {
 		return nil
 	} else if ends.AreGivenUp() { // Whatever the ledger shows now, it may yet pay them.
-		return db.DoubtGivenUp(ctx, slices.Sorted(maps.Keys(ends.BySeq)))
+		return db.Record(ctx, store.NoBatch, store.Reports(slices.Sorted(maps.Keys(ends.BySeq)), payment.Doubted{Why: payment.Revived}))
 	}
 	batch, err := db.Batch(ctx, ends.Batch)
 	if err != nil {
@@ -105,16 +149,17 @@ func recheckEnds(ctx context.Context, tracker *following.Tracker, branches *foll
 	if err != nil {
 		return err
 	}
+	var erased []store.Report
 	for i := range shown {
 		seq := batch.Members[i].Seq
-		if now, end := &shown[i], ends.BySeq[seq]; now.Status == end.Status && now.Source == end.Source && now.Destination == end.Destination && !mayBeRevived(seq) {
-			delete(ends.BySeq, seq)
+		if now, end := &shown[i], ends.BySeq[seq]; now.Status != end.Status || now.Source != end.Source || now.Destination != end.Destination || mayBeRevived(seq) {
+			erased = append(erased, store.Report{Seq: seq, Event: payment.Doubted{Why: payment.Erased, End: end}})
 		}
 	}
-	if len(ends.BySeq) == 0 {
+	if len(erased) == 0 {
 		return nil
 	}
-	return db.DoubtEnds(ctx, ends.Batch, ends.BySeq)
+	return db.Record(ctx, ends.Batch, erased)
 }
 
 // Look returns what the ledgers now show of each of a batch's members. One that is in no block is Sending.
@@ -122,12 +167,15 @@ func Look(ctx context.Context, tracker *following.Tracker, batch store.Batch) ([
 	batch.After = 0 // A deep reorg can move a batch to before the block at which it was planned.
 	tracked, least := trackedOf(batch, batch.Members, nil)
 	shown := make([]payments.Progress, len(tracked))
-	_, err := tracker.Track(ctx, batch.Queue.Source(), least, tracked, nil, func(i int, t *transfer.Transfer) { shown[i] = progressOf(t) })
+	_, err := tracker.Track(ctx, batch.Queue.Source(), least, tracked, nil, func(i int, t *transfer.Transfer) { shown[i] = payment.ProgressOf(t) })
 	return shown, err
 }
 
 func (l *leader) recheck(ctx context.Context) error {
 	failure := Recheck(ctx, l.tracker, l.options.Store)
+	for _, side := range protocol.Sides {
+		failure = errors.Join(failure, DoubtLateOrphans(ctx, l.options.Client, l.tracker, l.options.Store, side))
+	}
 	count, err := l.options.Store.CountDoubts(ctx)
 	if err == nil {
 		l.metrics.doubts.WithLabelValues().Set(float64(count))

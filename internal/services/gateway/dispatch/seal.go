@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -22,9 +23,9 @@ const (
 )
 
 var (
-	forBlocks    = payments.Reason{Code: store.LedgerBusy, Message: "Earlier batches are still waiting for a block."}
-	forNodes     = payments.Reason{Code: store.LedgerUnreachable, Message: "The gateway cannot read the ledgers, or one has stopped making blocks."}
-	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
+	forBlocks    = payments.Reason{Code: payment.LedgerBusy, Message: "Earlier batches are still waiting for a block."}
+	forNodes     = payments.Reason{Code: payment.LedgerUnreachable, Message: "The gateway cannot read the ledgers, or one has stopped making blocks."}
+	forScreening = payments.Reason{Code: payment.Unscreened, Message: "The screening hook gives no valid answer."}
 	forPause     = payments.Reason{Code: "paused", Message: "The bridge is paused."}
 	forRepair    = payments.Reason{Code: "paused", Message: "The bridge's repair is not final yet."}
 	forHook      = payments.Reason{Code: "screening_busy", Message: "The screening hook is still being asked about earlier payments."}
@@ -34,7 +35,12 @@ var (
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	var sealers []*sealer
 	for _, queue := range carrier.Queues() {
-		allowed, alone := approvals{}, newSuspects(l.options.Screen, &l.sample, &l.tasks)
+		allowed, alone := approvals{}, &suspects{leader: l, waiting: map[int64]store.Payment{}, failedIn: map[int64]int{}}
+		if l.options.Screen != nil {
+			l.tasks.Go(func() {
+				repeat(ctx, l.options.Log.With("task", "screen", "queue", queue.String()), retryEvery, alone.retry)
+			})
+		}
 		fresh, deferred := l.newSealer(queue, allowed, alone), l.newSealer(queue, allowed, alone)
 		deferred.fresh, sealers = fresh, append(sealers, fresh, deferred)
 	}
@@ -77,7 +83,7 @@ type sealer struct {
 func (l *leader) newSealer(queue store.Queue, allowed approvals, alone *suspects) *sealer {
 	return &sealer{
 		leader: l, queue: queue, packing: packings[queue], most: packings[queue].page,
-		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}}, suspects: alone,
+		screen: screen{Screener: l.options.Screen, approvals: allowed}, suspects: alone,
 	}
 }
 
@@ -92,15 +98,14 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 		q.metrics.screeningFailures.Inc()
 	}
 	q.noteFitness(asked)
-	if q.suspects.takeIn(term, asked); q.fresh == nil {
-		if err := q.recallSuspects(ctx); err != nil {
-			return err
-		}
+	q.suspects.blame(asked.failed)
+	if err := q.report(ctx, append(asked.others, q.suspects.offer(slices.Concat(asked.failed...))...)); err != nil {
+		return err
 	}
 	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
-	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.followers[q.queue].inFlight() >= q.mostInFlight(blockTime) {
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(q.followers[q.queue].inFlight(), blockTime, q.tracker.MaxGas(q.queue.Source())) {
 		return q.setWaiting(ctx, forBlocks)
 	}
 	began := time.Now()
@@ -115,13 +120,16 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 		return q.afterFailedSeal(err)
 	}
 	q.take(term, false, found...)
-	allowed, verdicts, unasked, alone := q.screen.sift(queued)
-	q.suspects.offer(term, alone)
+	allowed, unasked, suspects := q.screen.sift(queued)
+	putOff := q.suspects.offer(suspects)
 	if asked.isDown { // Deferred payments keep no order, so those that need the hook make way for those that do not.
 		for i := range unasked {
-			verdicts = append(verdicts, store.Verdict{Seq: unasked[i].Seq, Reason: unasked[i].Deferral, Until: began.Add(hookTimeout)})
+			putOff = append(putOff, store.Report{Seq: unasked[i].Seq, Event: payment.Blocked{Reason: unasked[i].Deferral, Until: began.Add(hookTimeout)}})
 		}
 		unasked = nil
+	}
+	if err := q.report(ctx, putOff); err != nil {
+		return err
 	}
 	if reserver, is := q.carriers[q.queue].(Reserver); is {
 		defer reserver.EndPlan()
@@ -130,17 +138,17 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 		return err
 	}
 	if len(unasked) > 0 {
-		if q.ask(term, queued, unasked, again); len(allowed)+len(verdicts) == 0 {
+		if q.ask(term, queued, unasked, again); len(allowed) == 0 {
 			return q.failure
 		}
 	}
-	plan, err := q.plan(ctx, queued, allowed, verdicts)
+	plan, err := q.plan(ctx, allowed)
 	if len(unasked) > 0 {
 		plan.Waiting = cmp.Or(plan.Waiting, forHook)
 	} else {
 		q.screening = nil
 	}
-	if err != nil || len(found)+len(plan.Batches)+len(plan.Verdicts) == 0 {
+	if err != nil || len(found)+len(putOff)+len(plan.Batches)+len(plan.Verdicts) == 0 {
 		q.restUntil = time.Now().Add(restFor)
 		return errors.Join(err, q.setWaiting(ctx, plan.Waiting))
 	}
@@ -169,7 +177,7 @@ func (q *sealer) noteFitness(asked round) {
 		}
 		return isSo && time.Since(*since) > unfitAfter
 	}
-	hasAsked := asked.isDown || len(asked.allowed)+len(asked.verdicts) > 0
+	hasAsked := asked.isDown || len(asked.allowed)+len(asked.others)+len(asked.failed) > 0
 	if hasAsked && lasts(&q.downSince, asked.isDown) || lasts(&q.stalledSince, q.stall().Code != "") {
 		q.giveWay(q.end)
 	}
@@ -192,7 +200,6 @@ func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Paymen
 	case err != nil:
 	case len(queued) == 0:
 		q.heldSince, q.screening = time.Time{}, nil
-		clear(q.screen.verdicts)
 		reason := q.stall()
 		if q.isCutOff(q.queue.Source()) {
 			reason = forNodes
@@ -225,7 +232,7 @@ func (q *sealer) ask(term context.Context, read, unasked []store.Payment, ended 
 	running := make(chan round, 1)
 	q.screen.running = running
 	q.tasks.Go(func() {
-		running <- q.screen.round(term, unasked)
+		running <- q.screen.round(term, splitBySize(unasked))
 		ended.Poke()
 	})
 }
@@ -239,14 +246,12 @@ func (q *sealer) afterFailedSeal(err error) error {
 	return err
 }
 
-// plan has the carrier judge those of some payments that screening has allowed, and adds its verdicts on the others.
-// Its Waiting is set after an error too.
-func (q *sealer) plan(ctx context.Context, queued, allowed []store.Payment, verdicts []store.Verdict) (plan Plan, _ error) {
-	made, verdicts, err := q.spareMade(ctx, queued, verdicts)
+// plan has the carrier judge the payments that screening has let through. Its Waiting is set after an error too.
+func (q *sealer) plan(ctx context.Context, allowed []store.Payment) (plan Plan, err error) {
 	// Instant payments keep their order while they wait.
 	mustQueue := q.queue == store.Instant && q.fresh != nil && (q.fresh.waiting == nil || q.fresh.waiting.Code != "")
 	switch {
-	case err != nil || len(allowed) == 0 || mustQueue:
+	case len(allowed) == 0 || mustQueue:
 	case q.queue == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
 		plan.Waiting = forPause
 	case q.queue <= store.Burns && q.tracker.AwaitsFinalRepair(q.queue.Source()): // The batch could not be told from those that the reorg dropped.
@@ -259,12 +264,9 @@ func (q *sealer) plan(ctx context.Context, queued, allowed []store.Payment, verd
 	if err != nil {
 		return Plan{Waiting: forNodes}, err
 	}
-	if q.fresh != nil {
-		if rest := plan.leftOut(allowed); len(rest) > 0 { // They no longer wait for a reason of their own.
-			err = q.term.Requeue(ctx, rest)
-		}
+	if q.fresh != nil { // The rest no longer wait for a reason of their own.
+		err = q.report(ctx, store.Reports(plan.leftOut(allowed), payment.Unblocked{}))
 	}
-	plan.Batches, plan.Verdicts = append(plan.Batches, made...), append(plan.Verdicts, verdicts...)
 	return plan, err
 }
 

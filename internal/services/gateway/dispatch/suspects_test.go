@@ -13,7 +13,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 func TestHundredsOfPaymentsOnWhichTheHookTimesOutHoldUpNoDeferredOne(t *testing.T) {
@@ -40,23 +39,39 @@ func TestHundredsOfPaymentsOnWhichTheHookTimesOutHoldUpNoDeferredOne(t *testing.
 	})
 }
 
-func TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer(t *testing.T) {
+func TestAPaymentAmidHundredsThatTheHookHoldsGetsItsOwnAnswer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })
+		requests := slices.Repeat([]payments.Request{instant("hold")}, 600)
+		requests[1], requests[300], requests[301] = instant("allow"), instant("allow"), instant("deny")
+		ids := w.accept(requests...)
+		w.start("a")
+		w.await(20*time.Second, payments.Succeeded, "", ids[1], ids[300])
+		w.await(time.Second, payments.Failed, "screening_denied", ids[301])
+		w.await(0, payments.Queued, "screening_hold", ids[0], ids[599])
+
+		must.Get(w.db.Decide(w.Context(), ids[0], payments.Decision{Action: payments.Allow}))
+		must.Get(w.db.Decide(w.Context(), ids[599], payments.Decision{Action: payments.Deny}))
+		w.await(20*time.Second, payments.Succeeded, "", ids[0])
+		w.await(0, payments.Failed, "screening_denied", ids[599])
+	})
+}
+
+func TestOnePaymentThatHangsTheHookIsFoundAmidHundreds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
 			if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
 				service.Sleep(ctx, 5*time.Second)
 				return nil, context.DeadlineExceeded
 			}
-			return screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })(ctx, candidates)
+			return screenBy(func(payments.Candidate) payments.Action { return payments.Allow })(ctx, candidates)
 		}
-		requests := slices.Repeat([]payments.Request{instant("odd")}, 600)
-		requests[1], requests[300], requests[301], requests[302] = instant("allow"), instant("allow"), instant("deny"), instant("hold")
+		requests := slices.Repeat([]payments.Request{instant("")}, 600)
+		requests[0] = instant("odd")
 		ids := w.accept(requests...)
 		w.start("a")
-		w.await(20*time.Second, payments.Succeeded, "", ids[1], ids[300])
-		w.await(time.Second, payments.Queued, "screening_hold", ids[302])
-		w.await(30*time.Second, payments.Failed, "screening_denied", ids[301])
-		w.await(0, payments.Queued, "screening_unavailable", ids[0], ids[599])
+		w.await(90*time.Second, payments.Succeeded, "", ids[1:]...)
+		w.await(0, payments.Queued, "screening_unavailable", ids[0])
 	})
 }
 
@@ -185,6 +200,6 @@ func TestAPaymentAmidThoseThatHangGetsItsAnswerFromAHookThatRefusesSentOnes(t *t
 
 func TestAHookThatComesBackAmidLoneRequestsIsNotSwamped(t *testing.T) {
 	inWorld(t, func(w *world) {
-		knownbug.Expect(w, "dock-1c", "still queued", w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
+		must.NoError(w, w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
 	})
 }

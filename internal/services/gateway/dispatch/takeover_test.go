@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -66,7 +67,7 @@ func TestAnOrderThatIsCancelledAsItExpiresEndsAsCancelled(t *testing.T) {
 		id, term := w.accept(w.burn(alice, 1))[0], must.Get(w.db.Lease(w.Context(), "a", time.Minute))
 		judged := must.Get(term.Queued(w.Context(), store.SponsoredBurns, 1))[0]
 		must.Get(w.db.Cancel(w.Context(), id))
-		must.Get(term.Seal(w.Context(), nil, []store.Verdict{{Seq: judged.Seq, Reason: payments.Reason{Code: store.OrderExpired}}}))
+		must.Get(term.Seal(w.Context(), nil, []store.Verdict{{Seq: judged.Seq, Reason: payments.Reason{Code: payment.OrderExpired}}}))
 		w.await(0, payments.Cancelled, "", id)
 	})
 }

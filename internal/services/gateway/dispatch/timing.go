@@ -10,17 +10,17 @@ import (
 // packing is how a queue's payments are gathered.
 type packing struct {
 	full   int           // so many are sealed at once
-	rate   int           // the most full batches a second
+	gas    uint64        // about the least that one takes
 	page   int           // the most in one plan
 	linger time.Duration // how long fewer wait for company, unless blocks are slow and regular
 }
 
 var packings = [len(store.Queues)]packing{
-	store.Deposits:          {1_000, 4, 4_000, 400 * time.Millisecond},
-	store.Burns:             {1_000, 4, 4_000, 400 * time.Millisecond},
-	store.Instant:           {1_000, 2, 4_000, 100 * time.Millisecond},
-	store.SponsoredDeposits: {30, 2, 240, 400 * time.Millisecond},
-	store.SponsoredBurns:    {client.MaxBatch, 2, 4 * client.MaxBatch, 400 * time.Millisecond},
+	store.Deposits:          {1_000, 1_200, 4_000, 400 * time.Millisecond},
+	store.Burns:             {1_000, 1_200, 4_000, 400 * time.Millisecond},
+	store.Instant:           {1_000, 8_000, 4_000, 100 * time.Millisecond},
+	store.SponsoredDeposits: {30, 55_000, 240, 400 * time.Millisecond},
+	store.SponsoredBurns:    {client.MaxBatch, 10_000, 4 * client.MaxBatch, 400 * time.Millisecond},
 }
 
 // Blocks are worth timing between these. Longer gaps are those of a ledger without a schedule.
@@ -45,9 +45,16 @@ func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) tim
 	return now.Add(-ago)
 }
 
-// mostInFlight is how many batches may be in no block before sealing waits. The rest of a backlog can still be cancelled.
-// It allows for its rate until the block is due, and for all the short ones of some seconds more.
-func (p packing) mostInFlight(blockTime time.Duration) int {
+// flight is the batches of a queue that are in no block.
+type flight struct {
+	batches, payments int
+	longest           time.Duration // that one has waited
+}
+
+// isBusy reports whether sealing must wait, so that the rest of a backlog can still be cancelled. The short batches of a block and some seconds may always be in flight.
+// More may while the ledger takes them in good time, until they would fill two blocks.
+func (p packing) isBusy(f flight, blockTime time.Duration, blockGas uint64) bool {
 	const slack = 6400 * time.Millisecond
-	return p.rate*int(min(blockTime, maxTimedBlock)/time.Second) + int(slack/p.linger)
+	patience := min(blockTime, maxTimedBlock) + slack
+	return f.batches >= int(patience/p.linger) && (f.longest > patience || blockGas > 0 && uint64(f.payments)*p.gas >= 2*blockGas)
 }

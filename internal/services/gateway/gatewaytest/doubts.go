@@ -6,6 +6,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -29,7 +30,7 @@ func (p *Payer) AwaitDoubt(status payments.Status, key string) recovery.Doubt {
 	p.t.Helper()
 	var got payments.Payment
 	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(2 * time.Second) {
-		if got = must.Get(p.Store.GetByKey(p.t.Context(), key)); got.Reason.Code != store.InDoubt || got.Status != status {
+		if got = must.Get(p.Store.GetByKey(p.t.Context(), key)); got.Reason.Code != payment.InDoubt || got.Status != status {
 			continue
 		}
 		all := p.Doubts()
@@ -43,13 +44,13 @@ func (p *Payer) AwaitDoubt(status payments.Status, key string) recovery.Doubt {
 }
 
 // Settle is `trestle gateway settle` for one payment.
-func (p *Payer) Settle(id string, decision recovery.Decision) error {
-	return recovery.Settle(p.t.Context(), p.operator(), map[string]recovery.Decision{id: decision})
+func (p *Payer) Settle(id string, decision payment.Decision) error {
+	return recovery.Settle(p.t.Context(), p.operator(), map[string]payment.Decision{id: decision})
 }
 
 // SettleAsPaid waits until a payment that has not ended is in doubt, and settles it as succeeded.
 func (p *Payer) SettleAsPaid(one store.Submission) {
 	p.t.Helper()
 	must.NoError(p.t, p.Settle(p.AwaitDoubt(payments.Sending, one.Key).ID, "succeeded"))
-	p.Await(payments.Succeeded, store.Settled, one)
+	p.Await(payments.Succeeded, payment.Settled, one)
 }

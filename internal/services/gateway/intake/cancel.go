@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -17,11 +18,11 @@ func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, 
 		return payments.Payment{}, err
 	}
 	own := s.cancels[callerOf(ctx).Name]
-	payment, err := inTurn(own, s.storeCancellation)(ctx, &id)
-	if payment.Status == payments.Cancelled || payment.Status == payments.Failed || payment.Reason.Code == store.Cancelling && err == nil {
+	shown, err := inTurn(own, s.storeCancellation)(ctx, &id)
+	if shown.Status == payments.Cancelled || shown.Status == payments.Failed || shown.Reason.Code == payment.Cancelling && err == nil {
 		err = cmp.Or(s.awaitWitness(ctx, own, id), err)
 	}
-	return payment, store.OfIssued(err)
+	return shown, store.OfIssued(err)
 }
 
 func (s *Server) storeCancellation(ctx context.Context, id *store.ID) (none payments.Payment, _ error) {

@@ -18,6 +18,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/httpapi"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -165,7 +166,7 @@ func publicProgressOf(accepted store.Acceptance) (PublicProgress, error) {
 		return PublicProgress{}, refuse(payments.LimitExceeded, "", "the gateway sponsors no more orders today (UTC)")
 	}
 	progress := PublicProgress{Status: accepted.Payment.Status}
-	if reason := accepted.Payment.Reason; progress.Status == payments.Queued && store.IsWithheld(reason) {
+	if reason := accepted.Payment.Reason; progress.Status == payments.Queued && payment.IsWithheld(reason) {
 		progress.Reason = "withheld"
 	} else if !strings.HasPrefix(reason.Code, "screening_") {
 		progress.Reason = reason.Code

@@ -22,6 +22,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/webhook"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -92,9 +93,9 @@ func (f *fixture) pay(prefix string, count int) {
 	progress := payments.Progress{Source: payments.Tx{Block: 1}, Destination: payments.Tx{Block: 2}}
 	progress.AsOf.Brindle = 2
 	for _, progress.Status = range life {
-		changes := map[int64]payments.Progress{}
+		var changes []store.Report
 		for _, m := range batch.Members {
-			changes[m.Seq] = progress
+			changes = append(changes, store.Report{Seq: m.Seq, Event: payment.Seen{Progress: progress}})
 		}
 		ok(0, term.Record(ctx, batch.Number, changes))
 	}

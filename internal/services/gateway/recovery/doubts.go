@@ -131,6 +131,11 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 	if err := dispatch.Recheck(ctx, tracker, c.Store); err != nil {
 		return fmt.Errorf("compare the payments' ends with the ledgers: %w", err)
 	}
+	for _, side := range protocol.Sides {
+		if err := dispatch.DoubtLateOrphans(ctx, c.Client, tracker, c.Store, side); err != nil {
+			return err
+		}
+	}
 	for after := int64(0); ; {
 		page, last, err := c.Store.Doubts(ctx, after)
 		if after = last; err != nil || len(page) == 0 {

@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -39,7 +40,7 @@ func TestEndsOutliveLossesBetweenWhichNoReplicaRuns(t *testing.T) {
 			return denyAll(ctx, slices.DeleteFunc(asked, func(c payments.Candidate) bool { return c.IdempotencyKey != denied[0].Key }))
 		})
 		p.Accept(denied...)
-		p.Await(payments.Failed, store.Denied, denied...)
+		p.Await(payments.Failed, payment.Denied, denied...)
 		p.Kill()
 		must.Get(w.recoverWith(w.OpenStore(w.T, backup), recovery.Config{Cancel: []string{listed[0].Key, listed[1].Key}}))
 
@@ -48,7 +49,7 @@ func TestEndsOutliveLossesBetweenWhichNoReplicaRuns(t *testing.T) {
 		p.Accept(slices.Concat(listed, denied)...)
 		p.Await(payments.Failed, "reason_lost", denied...)
 		p.Await(payments.Cancelled, "", listed[0])
-		p.Await(payments.Queued, store.Cancelling, listed[1])
+		p.Await(payments.Queued, payment.Cancelling, listed[1])
 		p.ExpectHolds(shop, 0, 0)
 	})
 }
@@ -86,13 +87,13 @@ func TestADeniedOrderStaysWithheldThroughALoss(t *testing.T) {
 			return denyAll(ctx, asked)
 		})
 		p.Accept(denied...)
-		p.Await(payments.Queued, store.Denied, denied...)
+		p.Await(payments.Queued, payment.Denied, denied...)
 		time.Sleep(5 * time.Second)
 		p.Kill()
 		p = w.StartSponsor(w.T, w.recovered(w.TempDir()), nil)
 		p.Accept(denied...)
 		time.Sleep(time.Minute)
-		p.Await(payments.Queued, store.Denied, denied...)
+		p.Await(payments.Queued, payment.Denied, denied...)
 	})
 }
 
@@ -107,7 +108,7 @@ func TestAnEndThatWasNeverShownGivesWayToOneThatWas(t *testing.T) {
 
 		p := w.StartSponsor(w.T, w.TempDir(), denyAll)
 		p.Accept(one...)
-		p.Await(payments.Failed, store.Denied, one...)
+		p.Await(payments.Failed, payment.Denied, one...)
 		p.Kill()
 
 		p = w.start(w.recovered(backup))

@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -77,7 +78,7 @@ func TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement(t *testing.T) {
 				if putInBlock(p, second); hasEnded {
 					p.Await(payments.Failed, "reference_used", first...)
 				} else {
-					p.Await(payments.Queued, store.Cancelling, first...)
+					p.Await(payments.Queued, payment.Cancelling, first...)
 				}
 				p.Kill()
 
@@ -86,7 +87,7 @@ func TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement(t *testing.T) {
 				if time.Sleep(2 * time.Minute); hasEnded {
 					p.Await(payments.Failed, "reference_used", first...)
 				} else {
-					p.Await(payments.Queued, store.Cancelling, first...)
+					p.Await(payments.Queued, payment.Cancelling, first...)
 				}
 				pay(p, second)
 				p.Await(payments.Failed, "reference_used", first...)
@@ -105,7 +106,7 @@ func TestFailuresAndCancellationsOutliveTheDatabase(t *testing.T) {
 		p.Accept(lost...)
 		must.Get(p.Store.Cancel(w.Context(), store.IDOf(kept[0].Key)))
 		must.Get(p.Store.Cancel(w.Context(), store.IDOf(lost[0].Key)))
-		p.Await(payments.Failed, store.Denied, kept[1], lost[1])
+		p.Await(payments.Failed, payment.Denied, kept[1], lost[1])
 		p.Kill()
 
 		p = w.start(backup)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -89,7 +90,7 @@ func (c Config) doubtEarlier(ctx context.Context, say func(string, ...any)) erro
 			return nil
 		}
 		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
-		return c.Store.DoubtQueued(ctx, store.IDOf(p.IdempotencyKey), store.BeforeUnreadRepair)
+		return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.Doubted{Why: payment.BeforeUnreadRepair})
 	})
 }
 

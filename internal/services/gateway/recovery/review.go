@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 )
@@ -31,9 +32,9 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
 				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
-				return c.Store.Reopen(ctx, store.IDOf(p.IdempotencyKey))
+				return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.FoundPaid{})
 			} else if found == store.EndedOtherwise {
-				return c.Store.EndAsNoted(ctx, store.IDOf(p.IdempotencyKey))
+				return c.Store.EndRecovered(ctx, store.IDOf(p.IdempotencyKey))
 			}
 			return nil
 		}); err != nil {
@@ -57,7 +58,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 			return nil
 		}
-		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
+		if found == store.Made || p.Refill || payment.IsWithheld(p.Reason) {
 			return nil
 		}
 		if found == store.Stopped {
@@ -73,7 +74,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 				doubted++
 			}
 			say("in doubt, because a repair has let a like payment stand: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
-			return c.Store.DoubtQueued(ctx, store.IDOf(p.IdempotencyKey), store.LikeLostOrphan)
+			return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.Doubted{Why: payment.LikeLostOrphan})
 		}
 		if isListed && p.LedgerReference != "" {
 			if mayBe, err := c.mayBeMade(ctx, p, say); mayBe || err != nil {

@@ -9,6 +9,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/transfer"
@@ -30,7 +31,7 @@ func putInBlock(p *gatewaytest.Payer, order []store.Submission) {
 // showAnothers sends an order whose transfer its twin has made.
 func showAnothers(p *gatewaytest.Payer, order []store.Submission) {
 	p.Accept(order...)
-	p.Await(payments.Succeeded, store.PaidByAnother.Code, order...)
+	p.Await(payments.Succeeded, payment.PaidByAnother.Code, order...)
 }
 
 // showAndLose returns a gateway that has recovered from the loss of such an order.
@@ -70,7 +71,7 @@ func TestAReplacedOrderLeavesTheTransferToItsLostReplacement(t *testing.T) {
 				p := w.StartSponsor(w.T, live, nil)
 				time.Sleep(10 * time.Second)
 				putInBlock(p, second)
-				p.Await(payments.Queued, store.Cancelling, first...)
+				p.Await(payments.Queued, payment.Cancelling, first...)
 				p.Kill()
 				time.Sleep(2 * time.Minute)
 
@@ -83,13 +84,13 @@ func TestAReplacedOrderLeavesTheTransferToItsLostReplacement(t *testing.T) {
 					p.Accept(first...)
 				}
 				time.Sleep(2 * time.Minute)
-				p.Await(payments.Queued, store.Cancelling, first...)
+				p.Await(payments.Queued, payment.Cancelling, first...)
 				if c.isResent {
 					pay(p, second)
 					p.Await(payments.Failed, "reference_used", first...)
 				} else {
 					must.NoError(w, p.Store.Prune(w.Context(), gatewaytest.AshgroveBlockTime))
-					p.Await(payments.Succeeded, store.PaidByAnother.Code, first...)
+					p.Await(payments.Succeeded, payment.PaidByAnother.Code, first...)
 					pay(p, second)
 				}
 				p.ExpectHolds(shop, dollar, 0)
@@ -128,7 +129,7 @@ func TestALostOrderKeepsItsTransferThoughItIsSignedAgain(t *testing.T) {
 					p = w.StartSponsor(w.T, w.TempDir(), nil)
 					must.Get(w.recover(p.Store))
 					p.Accept(again...)
-					p.Await(payments.Queued, store.OrderRefused, again...)
+					p.Await(payments.Queued, payment.OrderRefused, again...)
 					time.Sleep(10 * time.Second)
 				}
 				pay(p, lost)

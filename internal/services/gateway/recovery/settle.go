@@ -7,23 +7,21 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/protocol"
 )
 
-// Decision is what an operator says of a payment that is in doubt: the status that it is to end with, or Unpaid.
-type Decision string
-
-// Unpaid means that the recipient does not have the money, and is to get it.
-const Unpaid Decision = "unpaid"
+// Decision is what an operator says of a payment that is in doubt.
+type Decision = payment.Decision
 
 // Decisions lists them all.
-var Decisions = []Decision{Decision(payments.Succeeded), Decision(payments.Refunded), Decision(payments.Voided), Unpaid}
+var Decisions = payment.Decisions
 
 // Settle carries out an operator's decisions, by the payments' IDs. It carries out all that it can, and returns an error for each other one.
-func Settle(ctx context.Context, config Config, decisions map[string]Decision) error {
+func Settle(ctx context.Context, config Config, decisions map[string]payment.Decision) error {
 	left := maps.Clone(decisions)
 	var refusals []error
 	err := config.eachDoubted(ctx, func(b store.Batch, doubts []Doubt) error {
@@ -31,12 +29,7 @@ func Settle(ctx context.Context, config Config, decisions map[string]Decision) e
 		for i := range doubts {
 			d := &doubts[i]
 			if decision, isNamed := left[d.ID]; isNamed {
-				one := settlement{id: d.ID, seq: b.Members[i].Seq, decision: decision}
-				one.next, one.err = d.decide(decision)
-				if one.err == nil && decision == Unpaid && d.needsMakingGood() {
-					one.makeGoodWith(d)
-				}
-				all = append(all, one)
+				all = append(all, d.settlement(b.Members[i].Seq, b.Queue, decision))
 				delete(left, d.ID)
 			}
 		}
@@ -56,12 +49,12 @@ func Settle(ctx context.Context, config Config, decisions map[string]Decision) e
 
 // settlement is what a decision does to one payment.
 type settlement struct {
-	id       string
-	seq      int64
-	decision Decision
-	next     payments.Progress
-	again    store.Payment // which makes it good, unless it has no Key
-	err      error
+	id      string
+	seq     int64
+	decided payment.Decided
+	step    payment.Step
+	again   store.Payment // which makes it good, if the step needs that
+	err     error
 }
 
 // carryOut stores those settlements of a batch that have no error, and sets that of any whose new payment is refused.
@@ -69,7 +62,7 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 	var submissions []store.Submission
 	var submitted []*settlement
 	for i := range all {
-		if all[i].again.Key != "" {
+		if all[i].step.NeedsMakingGood {
 			submissions, submitted = append(submissions, store.Submission{Payment: all[i].again}), append(submitted, &all[i])
 		}
 	}
@@ -82,12 +75,12 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 			submitted[i].err = answers[i].Err
 		}
 	}
-	decided := map[int64]payments.Progress{}
+	var decided []store.Report
 	var report strings.Builder
 	for i := range all {
 		if one := &all[i]; one.err == nil {
-			decided[one.seq] = one.next
-			fmt.Fprintln(&report, strings.TrimSpace(fmt.Sprintf("%s is settled as %s. %s", one.id, one.decision, one.next.Reason.Message)))
+			decided = append(decided, store.Report{Seq: one.seq, Event: one.decided})
+			fmt.Fprintln(&report, strings.TrimSpace(fmt.Sprintf("%s is settled as %s. %s", one.id, one.decided.Decision, one.step.Reason.Message)))
 		}
 	}
 	if len(decided) == 0 {
@@ -100,71 +93,19 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 	return err
 }
 
-// decide returns the progress that a decision gives a payment.
-func (d *Doubt) decide(decision Decision) (next payments.Progress, _ error) {
-	next = d.Progress
-	switch status := payments.Status(decision); {
-	case store.IsGivenUp(d.Status):
-		return d.asGivenUp(decision)
-	case decision == Unpaid:
-		return d.asUnpaid()
-	case d.Status.Ended() && status != d.Status:
-		return next, fmt.Errorf("it has ended as %s, which never changes, so say that or %s", d.Status, Unpaid)
-	case status == d.Shown.Status:
-		return d.Shown, nil
-	case !d.Shown.Status.Ended() && (d.MayRun || d.Shown.Status != payments.Sending):
-		return next, fmt.Errorf("the ledgers may still change it, so try again later; it is %s", d.Evidence())
-	case !d.Status.Ended() && d.Shown.Status == payments.Voided: // That transaction only passed over its copy.
-		next.Destination = payments.Tx{}
-	}
-	next.Status, next.Reason = payments.Status(decision), payments.Reason{Code: store.Settled, Message: "An operator has found that it ended so."}
-	return next, nil
-}
-
-// asGivenUp records what became of a payment that has failed or been cancelled. It keeps that status.
-func (d *Doubt) asGivenUp(decision Decision) (next payments.Progress, _ error) {
-	next = payments.Progress{Status: d.Status, Reason: payments.Reason{Code: store.Settled}}
-	switch {
-	case !d.Shown.Status.Ended() && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
-		return next, fmt.Errorf("the ledgers may still change it, so try again later; it is %s", d.Evidence())
-	case decision == Unpaid && d.Shown.Status == payments.Succeeded:
-		return next, fmt.Errorf("it has been paid: it is %s", d.Evidence())
-	}
-	next.Reason.Message = fmt.Sprintf("After a deep reorg, an operator has settled it as %s. It is %s.", decision, d.Evidence())
-	return next, nil
-}
-
-// asUnpaid queues a payment again, unless it has ended.
-func (d *Doubt) asUnpaid() (next payments.Progress, _ error) {
-	isUndelivered := d.Shown.Status == payments.Refunded || d.Shown.Reason.Code == "void_refunded"
-	switch {
-	case len(d.Repeats) > 0, !isUndelivered && (d.Shown.Status != payments.Sending || d.MayRun || d.mayBeUnrepaired()):
-		return next, fmt.Errorf("it could be paid twice, because it is %s", d.Evidence())
-	case !d.Status.Ended() && isUndelivered:
-		return next, errors.New("its transfer has come back, so settle it as refunded or voided, and pay under a new key")
-	case !d.Status.Ended():
-		return payments.Progress{Status: payments.Queued}, nil
-	}
-	next = d.Progress
-	next.Reason = payments.Reason{Code: store.Settled, Message: "A deep reorg erased it."}
-	return next, nil
-}
-
-func (d *Doubt) needsMakingGood() bool {
-	return d.Status == payments.Succeeded && !d.Sponsored && !d.Refill
-}
-
-// makeGoodWith adds a new payment in place of one that keeps its end.
+// settlement tries a decision out, so that a payment which makes the old one good can be stored first.
 //
-// SECURITY: its key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
-func (s *settlement) makeGoodWith(d *Doubt) {
-	s.again = store.Payment{Key: "again-" + d.ID, Queue: store.Deposits, Request: payments.Request{
+// SECURITY: that one's key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
+func (d *Doubt) settlement(seq int64, queue store.Queue, decision payment.Decision) settlement {
+	s := settlement{id: d.ID, seq: seq, decided: payment.Decided{
+		Decision: decision, Now: time.Now(), Shown: d.Shown, MayRun: d.MayRun, AwaitsRepair: d.mayBeUnrepaired(), IsRepeated: len(d.Repeats) > 0, Evidence: d.Evidence(),
+	}}
+	if !d.Refill {
+		s.decided.NextKey = "again-" + d.ID
+	}
+	s.again = store.Payment{Key: s.decided.NextKey, Queue: queue, Request: payments.Request{
 		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
-	if d.Speed == payments.Instant {
-		s.again.Queue = store.Instant
-	} else if d.Direction == protocol.Payouts {
-		s.again.Queue = store.Burns
-	}
-	s.next.Reason.Message += " The payment with the key " + s.again.Key + " makes it good."
+	s.step, s.err = payment.Next(payment.State{Progress: d.Progress, IsOrder: d.Sponsored}, s.decided)
+	return s
 }

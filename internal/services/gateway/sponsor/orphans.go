@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -64,9 +65,9 @@ func (c *Carrier) endUnpaid(ctx context.Context, plan *dispatch.Plan, unpaid []s
 	var doubted []store.Member
 	paid := store.PaidAmong(orphans)
 	for i, v := range verdicts {
-		m := memberOf(&unpaid[i])
-		if doubt, isLike := paid.Doubt(c.queue, &m); isLike && unpaid[i].Deferral != store.SettledUnpaid {
-			m.Progress = doubt
+		m := unpaid[i].AsMember()
+		if doubt, isLike := paid.Doubt(c.queue, &m); isLike && unpaid[i].Deferral != payment.SettledUnpaid {
+			m.Progress = doubt.Progress()
 			doubted = append(doubted, m)
 			continue
 		}

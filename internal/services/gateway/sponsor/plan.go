@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -21,7 +22,7 @@ const longestDeferral = time.Minute
 var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
 
 var forLostOrder = payments.Reason{
-	Code:    store.OrderRefused,
+	Code:    payment.OrderRefused,
 	Message: "Its reference has made this transfer, perhaps for another order, which the database has lost. Send that request again.",
 }
 
@@ -44,7 +45,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Paymen
 	for _, batch := range batches {
 		members := make([]store.Member, len(batch))
 		for i, o := range batch {
-			members[i] = memberOf(bySeq[o.ID])
+			members[i] = bySeq[o.ID].AsMember()
 			c.planned.Store(o.ID, o)
 		}
 		plan.Batches = append(plan.Batches, store.Batch{Queue: c.queue, After: height, Members: members})
@@ -70,21 +71,13 @@ func (c *Carrier) promised(ctx context.Context, numbers []sending.WindowNumber) 
 	queued, batched, err := c.store.Holders(ctx, numbers)
 	for i, p := range slices.Concat(queued, batched) {
 		o := c.offer(p)
-		o.MayGiveWay, offers = i >= len(queued) || store.IsRefused(p.Deferral), append(offers, o)
+		o.MayGiveWay, offers = i >= len(queued) || payment.IsRefused(p.Deferral), append(offers, o)
 	}
 	return offers, err
 }
 
 // EndPlan implements dispatch.Reserver.
 func (c *Carrier) EndPlan() { c.sponsor.EndPlan() }
-
-func memberOf(p *store.Payment) store.Member {
-	order := p.Request.Order
-	return store.Member{
-		Seq: p.Seq, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
-		Progress: payments.Progress{Status: payments.Sending},
-	}
-}
 
 // adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment
 // shows it as its own.
@@ -112,9 +105,9 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	var members []store.Member
 	found := [...]store.Batch{{Queue: c.queue, IsCarried: true}, {Queue: c.queue, IsCarried: true, WasLost: true}}
 	for n, p := range paid {
-		m := memberOf(&p)
+		m := p.AsMember()
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
-			supplanted[p.Seq] = store.Holder{Payment: adopted[i], IsAnothers: members[i].Progress.Reason == store.PaidByAnother}
+			supplanted[p.Seq] = store.Holder{Payment: adopted[i], IsAnothers: members[i].Progress.Reason == payment.PaidByAnother}
 		}
 		by, isSupplanted := supplanted[p.Seq]
 		if isSupplanted = isSupplanted && (!by.IsAnothers || !isOwn[n]); isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
@@ -122,14 +115,14 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, AsOf: offers[n].Final})
 		} else if awaiting[p.Seq] && !owners[p.Seq] {
 			reason := forLostOrder
-			if store.IsWithheld(p.Deferral) {
+			if payment.IsWithheld(p.Deferral) {
 				reason.Code = p.Deferral.Code
 			}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: time.Now().Add(longestDeferral)})
 		} else {
 			batch := &found[0]
 			if isSupplanted || !isOwn[n] {
-				m.Progress.Reason = store.PaidByAnother
+				m.Progress.Reason = payment.PaidByAnother
 			} else if offers[n].IsOwn {
 				batch = &found[1]
 			}
@@ -159,13 +152,13 @@ func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers
 // keeps the reason for which it was not sent.
 func verdictOn(p *store.Payment, o *sending.Offer) store.Verdict {
 	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o), AsOf: o.Final}, o.Wait
-	if o.IsWithheld || (errors.Is(o.Err, sending.ErrTimeUp) || o.IsBehindWindow()) && store.IsRefused(p.Deferral) {
+	if o.IsWithheld || (errors.Is(o.Err, sending.ErrTimeUp) || o.IsBehindWindow()) && payment.IsRefused(p.Deferral) {
 		v.Reason = p.Deferral
 	}
 	if wait == 0 {
 		return v
 	}
-	if o.IsWithheld || store.IsRefused(v.Reason) {
+	if o.IsWithheld || payment.IsRefused(v.Reason) {
 		wait = max(wait, min(time.Since(p.Created)/4, time.Until(time.Unix(int64(o.Order().ValidBefore), 0)).Abs()/2, longestDeferral))
 	}
 	v.Until = time.Now().Add(wait)
@@ -173,12 +166,12 @@ func verdictOn(p *store.Payment, o *sending.Offer) store.Verdict {
 }
 
 func reasonOf(o *sending.Offer) payments.Reason {
-	reason := payments.Reason{Code: cmp.Or(string(o.Obstacle()), store.OrderRefused), Message: o.Err.Error()}
+	reason := payments.Reason{Code: cmp.Or(string(o.Obstacle()), payment.OrderRefused), Message: o.Err.Error()}
 	switch err := o.Err; {
 	case errors.Is(err, sending.ErrOutOfTurn):
 		reason.Code = "earlier_orders"
 	case errors.Is(err, sending.ErrTimeUp):
-		reason.Code = store.OrderExpired
+		reason.Code = payment.OrderExpired
 	case errors.Is(err, client.ErrExpired):
 		reason.Code = "number_expired"
 	case errors.Is(err, client.ErrUsed):

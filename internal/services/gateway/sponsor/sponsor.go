@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -52,7 +53,7 @@ func (c *Carrier) Queues() []store.Queue { return []store.Queue{c.queue} }
 
 func (c *Carrier) offer(p store.Payment) *sending.Offer {
 	o := c.sponsor.Offer(p.Seq, *p.Request.Order, !p.Request.ContractAccount) // Any other signature was checked when it was accepted.
-	o.IsWithheld = p.IsUnscreened || store.IsWithheld(p.Deferral)
+	o.IsWithheld = p.IsUnscreened || payment.IsWithheld(p.Deferral)
 	return o
 }
 

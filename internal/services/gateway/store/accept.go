@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -49,7 +50,7 @@ type candidate struct {
 	answer Acceptance
 	// isRecalled means that it repeats a lost request. Its note, if it has one, has the fate was.
 	isRecalled bool
-	was        fate
+	was        payment.Fate
 }
 
 // isUndescribed reports whether it repeats a stored payment, which has yet to be read.
@@ -144,7 +145,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 
 // restoreFate ends or defers a new payment as its note says, before the next candidate meets its claim.
 func (t *session) restoreFate(c *candidate) (err error) {
-	if c.was != wasAccepted {
+	if c.was != payment.WasAccepted {
 		c.Deferral, err = t.restore(c.Payment, c.was)
 	}
 	return err
@@ -172,7 +173,7 @@ func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
 // checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.
 func (t *session) checkClaim(c *candidate, all claimants) error {
 	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
-		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was == wasAccepted && isSameOrder(holder, c.Payment)) {
+		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was == payment.WasAccepted && isSameOrder(holder, c.Payment)) {
 			return fmt.Errorf("%w: %v", ErrReferenceInUse, holder.ShownID())
 		}
 	}

@@ -3,13 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -22,23 +21,20 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
 	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
-		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), t.undefer(sealed)); err != nil {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t)); err != nil {
 			return err
 		}
 		for i := range sealed {
-			if err := t.seal(&sealed[i]); err != nil {
+			b := &sealed[i]
+			if err := t.seal(b, false); err != nil {
 				return err
 			}
 			// The payments of a batch that needs no sending were made by somebody else, or are counted already under a key that has expired.
-			if !sealed[i].IsCarried {
-				t.enter(&sealed[i], time.Now().UnixMicro())
-				continue
+			if !b.IsCarried {
+				t.enter(b, time.Now().UnixMicro())
+			} else if b.WasLost && t.state.RecoveredAt != 0 {
+				t.enter(b, undated)
 			}
-			if sealed[i].WasLost && t.state.RecoveredAt != 0 {
-				t.enter(&sealed[i], undated)
-			}
-			// No ledger shows that the transfers are theirs.
-			t.askForNotes(Batch{Members: slices.DeleteFunc(slices.Clone(sealed[i].Members), Member.IsDoubted)}.seqs())
 		}
 		return t.judge(verdicts)
 	})
@@ -48,7 +44,8 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 	return sealed, nil
 }
 
-func (t *session) seal(b *Batch) error {
+// seal stores a new batch. isLogged means that the ledger has its members' tags or notes already.
+func (t *session) seal(b *Batch, isLogged bool) error {
 	var link int64
 	if b.Link != (reads.Link{}) {
 		if b.Link.Previous != t.state.chainEnd(b.Queue.Source()) {
@@ -65,33 +62,22 @@ func (t *session) seal(b *Batch) error {
 	}
 	t.state.LastBatch++
 	b.Number = t.state.LastBatch
-	var changes []change
-	for i := range b.Members {
-		m := &b.Members[i]
-		if at := t.slot(m.Seq); !at.stage.isQueued() || at.queue != b.Queue {
-			return ErrChanged
-		}
-		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending || m.IsDoubted() {
-			changes = append(changes, change{m.Seq, m.Progress})
-		}
-		if err := checkMemberStatus(m.Progress.Status); err != nil {
-			return err
-		}
-		t.move(m.Seq, stageOf(m.Progress.Status), b.Number)
+	joining := mapped(b.Members, func(m Member) Report {
+		return Report{m.Seq, payment.Sealed{As: m.Progress, IsFound: b.IsCarried, HasTag: isLogged}}
+	})
+	if _, err := t.advance(b, joining, ErrChanged); err != nil {
+		return err
 	}
 	t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encodeRow(batchFormat, b))
 	t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encodeRow(batchProgressFormat, b))
-	t.enrolDoubts(changes)
-	t.announce(b.Number, changes)
 	return nil
 }
 
-// SECURITY: something signed may pay a member, so it can be neither queued, failed nor cancelled until Carried has released it.
-func checkMemberStatus(status payments.Status) error {
-	if at := stageOf(status); at < sending || at > voided {
-		return fmt.Errorf("a member of a batch cannot have the status %q", status)
-	}
-	return nil
+// sealAlone gives a queued payment an end or a doubt, in a batch of its own.
+func (t *session) sealAlone(p Payment, as payments.Progress) error {
+	shown := t.store.present(p, t.store.claimOf(p).ref, as)
+	member := Member{Seq: p.Seq, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: as}
+	return t.seal(&Batch{Queue: p.Queue, IsCarried: true, Members: []Member{member}}, true)
 }
 
 // Carried records that nothing is left to send for a batch, and puts its unpaid members back in their queue.
@@ -99,107 +85,13 @@ func (term *Term) Carried(ctx context.Context, number int64, unpaid []int64) err
 	return term.write(ctx, func(t *session) error { return t.carried(number, unpaid) })
 }
 
-// Release is Carried for a batch that still has other members to send.
-func (term *Term) Release(ctx context.Context, number int64, unpaid []int64) error {
-	return term.write(ctx, func(t *session) error { return t.update(number, false, requeued(unpaid)) })
-}
-
 func (t *session) carried(number int64, unpaid []int64) error {
-	return t.update(number, true, requeued(unpaid))
-}
-
-func requeued(unpaid []int64) map[int64]payments.Progress {
-	changes := map[int64]payments.Progress{}
-	for _, seq := range unpaid {
-		changes[seq] = payments.Progress{Status: payments.Queued}
-	}
-	return changes
-}
-
-// Record stores the progress of some members of a batch, by Seq, and appends an event for each. It passes over a member that has
-// ended, is in doubt, has left the batch, or has that progress already, so it may be repeated.
-func (term *Term) Record(ctx context.Context, number int64, changes map[int64]payments.Progress) error {
-	for _, progress := range changes {
-		if err := checkMemberStatus(progress.Status); err != nil {
-			return err
-		}
-	}
-	var b Batch
-	return term.writeAfter(ctx, func(t *session) {
-		t.queueBatch(&b, number)
-		t.queueSlots(slices.Collect(maps.Keys(changes)))
-	}, func(t *session) error {
-		if err := b.checkFound(); err != nil {
-			return err
-		}
-		return t.apply(b, changes)
-	})
-}
-
-func (t *session) update(number int64, isCarried bool, changes map[int64]payments.Progress) error {
 	b, err := t.batch(number)
 	if err != nil {
 		return err
 	}
-	b.IsCarried = b.IsCarried || isCarried
-	return t.apply(b, changes)
-}
-
-func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
-	made := make([]change, 0, len(changes))
-	var orphans []int64
-	var delivered []claim
-	for i := range b.Members {
-		m := &b.Members[i]
-		next, isNamed := changes[m.Seq]
-		if isNamed && m.Progress.Status.Ended() && next.Status == payments.Queued { // No block of its source has it.
-			orphans = append(orphans, m.Seq)
-		}
-		if m.Progress.Reason.Code == PaidByAnother.Code && next.Reason.Code != InDoubt {
-			next.Reason = m.Progress.Reason
-		}
-		if isNamed && m.IsFollowed() && !isSameProgress(m.Progress, next) {
-			next = t.doubtVoid(b.Queue, next)
-			m.Progress, made = next, append(made, change{m.Seq, next})
-			if b.Queue >= SponsoredDeposits && m.WasDelivered() {
-				delivered = append(delivered, claim{b.Queue.Source(), m.Sender, m.Ref})
-			}
-		}
-	}
-	if err := t.saveProgress(&b, made); err != nil {
-		return err
-	}
-	t.hastenRivals(b.Queue, delivered)
-	return t.noteOrphans(orphans)
-}
-
-// saveProgress stores a batch in which some changes have been made, and announces those.
-func (t *session) saveProgress(b *Batch, made []change) error {
-	if err := t.loadSlots(mapped(made, func(c change) int64 { return c.seq })...); err != nil {
-		return err
-	}
-	var left int
-	for _, c := range made {
-		if c.Status == payments.Queued {
-			t.move(c.seq, queued, 0)
-			left++
-		} else {
-			t.move(c.seq, stageOf(c.Status), b.Number)
-		}
-	}
-	t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
-		b.Number, t.endOf(b), left, encodeRow(batchProgressFormat, b))
-	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(b), t.encodeEntries(b))
-	t.enrolDoubts(made)
-	t.announce(b.Number, made)
-	return nil
-}
-
-func isSameProgress(a, b payments.Progress) bool {
-	if a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut {
-		a.PaidOut = b.PaidOut
-	}
-	return a == b
+	b.IsCarried = true
+	return t.record(&b, Reports(unpaid, payment.Returned{}), nil)
 }
 
 // endOf returns the present time if nothing is left to do for a batch, and otherwise 0.
@@ -217,6 +109,14 @@ func (m Member) hasLeft() bool { return m.Progress.Status == payments.Queued }
 func (b Batch) withoutLeavers() Batch {
 	b.Members = slices.DeleteFunc(b.Members, Member.hasLeft)
 	return b
+}
+
+func (b *Batch) membersBySeq() map[int64]*Member {
+	members := make(map[int64]*Member, len(b.Members))
+	for i := range b.Members {
+		members[b.Members[i].Seq] = &b.Members[i]
+	}
+	return members
 }
 
 func (b Batch) seqs() []int64 { return mapped(b.Members, func(m Member) int64 { return m.Seq }) }

@@ -6,6 +6,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,7 +27,7 @@ func playALife(f *fixture) {
 	for range 2 {
 		f.is(f.term.Record(ctx, b.Number, changes), nil)
 	}
-	f.equal(f.get("2").Progress, changes[2])
+	f.equal(f.get("2").Progress, changes[1].Event.(payment.Seen).Progress)
 	f.equal(ok(f.Events(ctx, 0, 2))[1].Payment, f.get("2"))
 
 	f.is(f.term.Carried(ctx, b.Number, []int64{3}), nil)
@@ -76,7 +77,7 @@ func TestADeferredPaymentReturnsToItsPlace(t *testing.T) {
 
 		due := ok(f.term.Due(f.Context(), Deposits, 10))
 		f.equal([]any{f.queue(Deposits), seqsOf(due), due[0].Deferral, len(ok(f.term.Due(f.Context(), Burns, 10)))}, []any{[]int64{5}, []int64{1}, held, 0})
-		f.is(f.term.Requeue(f.Context(), []int64{1, 3, 4}), nil)
+		f.is(f.term.Record(f.Context(), NoBatch, Reports([]int64{1, 3, 4}, payment.Unblocked{})), nil)
 		f.equal(f.queue(Deposits), []int64{1, 5})
 		f.equal(mapped([]string{"1", "2", "3", "4"}, func(key string) payments.Progress { return f.get(key).Progress }), []payments.Progress{
 			{Status: payments.Queued, Reason: short}, {Status: payments.Queued, Reason: held}, {Status: payments.Cancelled}, {Status: payments.Failed, Reason: held},
@@ -137,7 +138,7 @@ func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 		oldest := func() time.Time { return ok(f.Backlog(f.Context())).Queues[Deposits].Oldest }
 		f.deposits(1, 2)
 		f.judge(Verdict{Seq: 1, Until: time.Unix(1, 0)})
-		f.is(f.term.Requeue(f.Context(), []int64{1}), nil)
+		f.is(f.term.Record(f.Context(), NoBatch, Reports([]int64{1}, payment.Unblocked{})), nil)
 		f.equal(f.queue(Deposits), []int64{1, 2})
 		f.equal(oldest(), f.get("2").Created)
 

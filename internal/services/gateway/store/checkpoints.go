@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -110,7 +111,7 @@ type Ends struct {
 }
 
 // AreGivenUp reports whether they are payments that failed or were cancelled. The AsOf of each is a block that was final then.
-func (e Ends) AreGivenUp() bool { return e.Batch == noBatch }
+func (e Ends) AreGivenUp() bool { return e.Batch == NoBatch }
 
 // EndsAtOnce is the most commits that EndsAfter reads.
 const EndsAtOnce = 64
@@ -128,8 +129,8 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 			err := decode(changesFormat, body, &changes)
 			for i := range changes {
 				c := &changes[i]
-				restsOnBlocks := c.Source != (payments.Tx{}) || IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0
-				if c.Status.Ended() && restsOnBlocks && c.Reason.Code != InDoubt && c.Reason.Code != Settled {
+				restsOnBlocks := c.Source != (payments.Tx{}) || payment.IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0
+				if c.Status.Ended() && restsOnBlocks && c.Reason.Code != payment.InDoubt && c.Reason.Code != payment.Settled {
 					one.BySeq[c.seq] = c.Progress
 				}
 			}

@@ -7,8 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/client/payments"
 	sends "trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -93,18 +93,12 @@ func (t *session) keepsOut(holder, rival Payment) bool {
 		return !isUnpaid
 	}
 	mayBeLost := t.state.RecoveredAt != 0 && t.slot(holder.Seq).stage.isQueued() // The rival may have paid, and left no note.
-	return isSameOrder(holder, rival) || !isUnpaid && !mayBeLost && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
+	return isSameOrder(holder, rival) || !isUnpaid && !mayBeLost && !payment.IsWithheld(holder.Deferral) && !payment.IsRefused(holder.Deferral)
 }
 
 func isSameOrder(a, b Payment) bool {
 	var anyChains protocol.Deployment
 	return a.Request.Order != nil && b.Request.Order != nil && a.Request.Order.Digest(anyChains) == b.Request.Order.Digest(anyChains)
-}
-
-// PaidByAnother is the reason, in every status, of an order that shows a transfer which it is not known to have made.
-var PaidByAnother = payments.Reason{
-	Code:    "paid_by_another_order",
-	Message: "Its reference has made this transfer, but the nodes show no transaction with this order. Another payment may show the same transfer, so count that once.",
 }
 
 // Holder is a payment that has a reference in a batch.
@@ -123,7 +117,7 @@ func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Hol
 			for _, other := range others {
 				if held, isHeld := by[seq]; err == nil && t.slot(other.Seq).batch != 0 && (!isHeld || held.IsAnothers) {
 					err = t.eachMember([]place{{t.slot(other.Seq).batch, other.Seq}}, func(_ place, m *Member) {
-						by[seq] = Holder{other, m.Progress.Reason.Code == PaidByAnother.Code}
+						by[seq] = Holder{other, m.Progress.Reason.Code == payment.PaidByAnother.Code}
 					})
 				}
 			}
@@ -132,12 +126,12 @@ func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Hol
 	})
 }
 
-// hastenRivals makes the deferred orders due whose references have been delivered. Only the note of a rival's end tells a recovery
-// that the transfer is not that one's.
-func (t *session) hastenRivals(queue Queue, delivered []claim) {
-	if len(delivered) > 0 && t.state.Queues[queue].Deferred > 0 {
-		t.exec("UPDATE gateway_verdicts SET due = 1 WHERE due > 1 AND seq IN (SELECT seq FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0)",
-			mapped(delivered, claim.short))
+// hastenRivals makes the deferred orders due that share their references with some delivered ones. Only the note of a rival's end tells a
+// recovery that the transfer is not that one's.
+func (t *session) hastenRivals(delivered []int64) {
+	if len(delivered) > 0 && t.state.Queues[t.slot(delivered[0]).queue].Deferred > 0 {
+		t.exec(`UPDATE gateway_verdicts SET due = 1 WHERE due > 1 AND seq IN (
+			SELECT seq FROM gateway_payments WHERE claim <> 0 AND claim IN (SELECT claim FROM gateway_payments WHERE seq = ANY($1)))`, delivered)
 	}
 }
 
@@ -159,7 +153,7 @@ func (s *Store) Holders(ctx context.Context, numbers []sends.WindowNumber) (queu
 			case !isWanted[s.claimOf(p)]:
 			case at == sending:
 				batched = append(batched, p)
-			case at.isQueued() && !IsWithheld(p.Deferral):
+			case at.isQueued() && !payment.IsWithheld(p.Deferral):
 				queued = append(queued, p)
 			}
 		}

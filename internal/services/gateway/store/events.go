@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/transfer"
 )
 
@@ -58,7 +59,7 @@ func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) 
 		if !isMember || e.Status == payments.Queued {
 			ref = t.store.claimOf(stored[i]).ref
 		}
-		if IsGivenUp(e.Status) {
+		if payment.IsGivenUp(e.Status) {
 			e.AsOf = transfer.AsOf{} // It names one ledger, for the check of ends.
 		}
 		shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: t.store.present(stored[i], ref, e.Progress)}

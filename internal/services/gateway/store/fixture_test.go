@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -135,15 +136,15 @@ func (f *fixture) seal(queue Queue, limit int) Batch {
 func (f *fixture) judge(verdicts ...Verdict) { ok(f.term.Seal(f.Context(), nil, verdicts)) }
 
 // reaching returns the changes by which some members reach a status, in the same transactions.
-func reaching(status payments.Status, members []Member) map[int64]payments.Progress {
+func reaching(status payments.Status, members []Member) []Report {
 	tx := payments.Tx{Hash: common.Hash(random(32)), Block: 20}
 	block := transfer.Block{Number: 21, Hash: tx.Hash, Time: 1_800_000_000}
-	changes := make(map[int64]payments.Progress, len(members))
+	var changes []Report
 	for _, m := range members {
-		changes[m.Seq] = payments.Progress{
+		changes = append(changes, Report{m.Seq, payment.Seen{Progress: payments.Progress{
 			Status: status, Transfer: transfer.ID{Direction: protocol.Deposits, Number: uint64(m.Seq)},
 			Source: tx, Destination: tx, AsOf: transfer.NewAsOf(block, block),
-		}
+		}}})
 	}
 	return changes
 }

@@ -3,12 +3,15 @@ package store
 import (
 	"maps"
 	"math/big"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -172,7 +175,11 @@ func (s *progressSeries) find(shared payments.Progress) {
 func progressFormat(c *coder, p *payments.Progress) {
 	text(c, &p.Status)
 	reasonFormat(c, &p.Reason)
-	text(c, &p.Transfer.Direction)
+	leg := path.Join(p.Transfer.Route, string(p.Transfer.Direction)) // The first route has no name here.
+	if text(c, &leg); c.isReading {
+		route, direction := path.Split(leg)
+		p.Transfer.Route, p.Transfer.Direction = strings.TrimSuffix(route, "/"), protocol.Direction(direction)
+	}
 	number(c, &p.Transfer.Lane)
 	for _, tx := range []*payments.Tx{&p.Source, &p.Destination} {
 		c.array(tx.Hash[:])

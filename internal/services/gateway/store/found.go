@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -226,8 +227,8 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		findings := map[string]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
-				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasDenied: Stopped, wasCancelled: Ended, wasFailed: Ended, wasSupplanted: Ended, wasSucceededOrphan: Orphaned}[min(n.fate(p), wasSucceededOrphan)]
-				if at := t.slot(p.Seq).stage; findings[p.Key] == Ended && at.isUnpaid() && (at == cancelled) != (n.fate(p) == wasCancelled) {
+				findings[p.Key] = [...]Finding{payment.WasCancelling: Withheld, payment.WasDenied: Stopped, payment.WasCancelled: Ended, payment.WasFailed: Ended, payment.WasSupplanted: Ended, payment.WasSucceededOrphan: Orphaned}[min(n.fate(p), payment.WasSucceededOrphan)]
+				if at := t.slot(p.Seq).stage; findings[p.Key] == Ended && at.isUnpaid() && (at == cancelled) != (n.fate(p) == payment.WasCancelled) {
 					findings[p.Key] = EndedOtherwise
 				}
 			}
@@ -261,11 +262,8 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 			return err
 		}
 		sealed, rest = t.match(queued, found)
-		if err := t.undefer(sealed); err != nil {
-			return err
-		}
 		for i := range sealed {
-			if err := t.seal(&sealed[i]); err != nil {
+			if err := t.seal(&sealed[i], true); err != nil {
 				return err
 			}
 			t.enter(&sealed[i], undated)

@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -25,7 +26,7 @@ func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
 		f.is(f.SaveRecovery(f.Context(), protocol.Ashgrove, Recovery{}, read, []Found{{made.likeness(), common.Hash{1}, 5}}, nil), nil)
 		f.is(f.CancelRecovered(f.Context(), made.ID), ErrChanged)
 		f.is(f.SaveRecovery(f.Context(), protocol.Brindle, Recovery{}, read, nil, nil), nil)
-		f.is(f.Reopen(f.Context(), made.ID), nil)
+		f.is(f.Review(f.Context(), made.ID, payment.FoundPaid{}), nil)
 		f.is(f.CancelRecovered(f.Context(), made.ID), ErrNotCancellable)
 		f.is(f.EndRecovery(f.Context(), [...]Recovery{read, read}), nil)
 

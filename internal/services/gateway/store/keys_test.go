@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 func TestAKeyNeverPaysAgainAfterTheRetention(t *testing.T) {
@@ -93,14 +94,14 @@ func TestAWithheldOrderIsNeverSentAndNeverComesBack(t *testing.T) {
 		unsignedParts := func(s *Submission) { s.Request.Order.IgnoreQueue, s.Request.Order.TokenSignature = true, []byte{1} }
 		f.accept(first)
 		planned := f.plan(SponsoredBurns, 1)
-		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: OrderRefused}, Until: time.Now()})
+		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: payment.OrderRefused}, Until: time.Now()})
 		f.is(changed("twin", func(s *Submission) { s.Request.Order.Signature = random(65) }), ErrReferenceInUse)
 		withheld := ok(f.Cancel(f.Context(), IDOf("first")))
-		f.equal([]any{withheld.Status, withheld.Reason.Code}, []any{payments.Queued, Cancelling})
+		f.equal([]any{withheld.Status, withheld.Reason.Code}, []any{payments.Queued, payment.Cancelling})
 
 		f.is(f.trySeal(planned), ErrChanged)
 		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: "screening_hold"}, Until: time.Now()})
-		f.is(f.term.Requeue(f.Context(), []int64{1}), nil)
+		f.is(f.term.Record(f.Context(), NoBatch, Reports([]int64{1}, payment.Unblocked{})), nil)
 		f.equal(f.get("first"), withheld)
 		f.is(changed("again", unsignedParts), ErrReferenceInUse)
 

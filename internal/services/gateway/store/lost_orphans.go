@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/internal/engine/following"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -33,7 +34,7 @@ func (s *Store) KnownSince(ctx context.Context) (time.Time, error) {
 		if err != nil {
 			return none, err
 		}
-		i := slices.IndexFunc(seqs, func(seq int64) bool { at := t.slot(seq); return at.batch != 0 && at.queue < SponsoredDeposits })
+		i := slices.IndexFunc(seqs, func(seq int64) bool { at := t.slot(seq); return at.batch != 0 && !at.queue.IsSponsored() })
 		if i < 0 {
 			return none, nil
 		}
@@ -124,7 +125,7 @@ func (lost lostOrphans) doubt(p Payment) error {
 
 // check passes a candidate that would not be sent, since the ledger or its note shows how it ended.
 func (lost lostOrphans) check(c *candidate, made foundByTag) error {
-	if len(lost) == 0 || c.was != wasAccepted || made.has(c.likeness()) {
+	if len(lost) == 0 || c.was != payment.WasAccepted || made.has(c.likeness()) {
 		return nil
 	}
 	return lost.doubt(c.Payment)

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 // Notes and the ledgers stand in for the rivals that a database has lost, until their requests are sent again.
@@ -70,7 +71,7 @@ func (s *Store) NotedOwners(ctx context.Context, orders []Payment) (map[int64]bo
 		owners := map[int64]bool{}
 		for _, p := range orders {
 			n, isNoted := notes.of(p)
-			owners[p.Seq] = isNoted && n.isOf(p) && n.fate(p) == wasFoundPaid
+			owners[p.Seq] = isNoted && n.isOf(p) && n.fate(p) == payment.WasFoundPaid
 		}
 		return owners, err
 	})

@@ -39,6 +39,9 @@ func (r Queue) Source() protocol.Side {
 	return protocol.Brindle
 }
 
+// IsSponsored reports whether the queue has customers' orders, and not payments of the treasury.
+func (r Queue) IsSponsored() bool { return r >= SponsoredDeposits }
+
 // Payment is what was acknowledged. It never changes.
 type Payment struct {
 	Seq      int64 // its place in the order of arrival
@@ -66,6 +69,15 @@ type Member struct {
 	Amount    protocol.Amount
 	Ref       common.Hash
 	Progress  payments.Progress
+}
+
+// AsMember returns a customer's order as it joins a batch.
+func (p *Payment) AsMember() Member {
+	order := p.Request.Order
+	return Member{
+		Seq: p.Seq, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
+		Progress: payments.Progress{Status: payments.Sending},
+	}
 }
 
 // Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.

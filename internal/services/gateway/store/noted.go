@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 func noteFormat(c *coder, n *note) { c.array(n[:]) }
@@ -90,8 +89,8 @@ func (all notesByID) recall(c *candidate) bool {
 		}
 	case n.isOf(c.Payment):
 		c.takeAsRetry(n.hasOwnID())
-		if c.was = n.fate(c.Payment); c.was == wasFoundPaid { // The ledger shows that again.
-			c.was = wasAccepted
+		if c.was = n.fate(c.Payment); c.was == payment.WasFoundPaid { // The ledger shows that again.
+			c.was = payment.WasAccepted
 		}
 	default:
 		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
@@ -99,55 +98,36 @@ func (all notesByID) recall(c *candidate) bool {
 	return isNoted
 }
 
-// notedEnds returns, by Seq, how those of the payments that some verdicts end had failed or been cancelled before a loss.
-// An order that a backup has in a batch comes to its end without having met its note.
-func (t *session) notedEnds(verdicts []Verdict) (map[int64]fate, error) {
-	ending := slices.DeleteFunc(slices.Clone(verdicts), func(v Verdict) bool { return !v.Until.IsZero() })
-	if !t.state.HasNotes || len(ending) == 0 {
+// notedFates returns, by Seq, what recoveries have read of some payments. An order that a backup has in a batch comes to its end without
+// having met its note.
+func (t *session) notedFates(seqs []int64) (map[int64]payment.Fate, error) {
+	if !t.state.HasNotes || len(seqs) == 0 {
 		return nil, nil
 	}
-	stored, err := t.selectPayments("seq = ANY($1)", mapped(ending, func(v Verdict) int64 { return v.Seq }))
+	stored, err := t.selectPayments("seq = ANY($1)", seqs)
 	if err != nil {
 		return nil, err
 	}
 	notes, err := notesOf(t, stored...)
-	ends := map[int64]fate{}
+	fates := map[int64]payment.Fate{}
 	for _, p := range stored {
-		if n, isNoted := notes.of(p); isNoted && n.isOf(p) && slices.Contains([]fate{wasCancelled, wasFailed, wasSupplanted}, n.fate(p)) {
-			ends[p.Seq] = n.fate(p)
+		if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
+			fates[p.Seq] = n.fate(p)
 		}
 	}
-	return ends, err
+	return fates, err
 }
 
-const reasonLost = "reason_lost"
-
-// restore brings a queued payment back to a fate other than wasAccepted, and returns why it is deferred, if it is.
-func (t *session) restore(p Payment, was fate) (payments.Reason, error) {
-	if end, isOrphan := orphanEnds[was]; isOrphan {
-		return payments.Reason{}, t.sealAlone(p, end)
+// restore brings a payment back to its fate, and returns why it is deferred, if it is.
+func (t *session) restore(p Payment, was payment.Fate) (payments.Reason, error) {
+	if err := t.tell(p, payment.Recalled{Fate: was, Now: timeOf(t.now)}, nil); err != nil {
+		return payments.Reason{}, err
 	}
-	verdict := was.verdict(p.Seq, timeOf(t.now))
-	return verdict.Reason, t.judge([]Verdict{verdict})
+	verdicts, err := t.verdicts([]int64{p.Seq})
+	return verdicts[p.Seq].Reason, err
 }
 
-func (was fate) verdict(seq int64, now time.Time) Verdict {
-	v := Verdict{Seq: seq, Reason: payments.Reason{Code: Cancelling}}
-	switch was {
-	case wasFailed:
-		v.Reason = payments.Reason{Code: reasonLost, Message: "It failed before the database lost data, which had the reason."}
-	case wasSupplanted:
-		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
-	case wasCancelling:
-		v.Reason.Message, v.Until = notSent, now
-	case wasDenied:
-		v.Reason, v.Until = payments.Reason{Code: Denied, Message: "The screening hook denied it before the database lost data."}, now
-	default:
-	}
-	return v
-}
-
-// EndRecovered ends a queued payment for which Findings gives Ended or Orphaned, and withholds one that is Stopped.
+// EndRecovered gives a payment that is in no batch the fate of its note.
 func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)

@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 // afterLoss returns an empty database that has read some notes, and then all that are still to be logged.
@@ -57,7 +58,7 @@ func TestLostRequestsWithOneReferenceComeBackInAnyOrder(t *testing.T) {
 				f.is(answers[i].Err, want)
 			}
 			f.equal(empty.get("cancelled").Status, payments.Cancelled)
-			f.equal(empty.get("withheld").Reason.Code, Cancelling)
+			f.equal(empty.get("withheld").Reason.Code, payment.Cancelling)
 			slices.Reverse(lost)
 		}
 	})
@@ -65,7 +66,7 @@ func TestLostRequestsWithOneReferenceComeBackInAnyOrder(t *testing.T) {
 
 func TestAReplacedOrderIsDueOnceItsReferenceIsDelivered(t *testing.T) {
 	onBoth(t, func(f *fixture) {
-		replaced, refused, later := order("replaced"), payments.Reason{Code: OrderRefused}, time.Now().Add(time.Hour)
+		replaced, refused, later := order("replaced"), payments.Reason{Code: payment.OrderRefused}, time.Now().Add(time.Hour)
 		f.accept(replaced, order("other"))
 		f.judge(Verdict{Seq: 1, Reason: refused, Until: later}, Verdict{Seq: 2, Reason: refused, Until: later})
 		f.accept(signedAgain(replaced, "signed again"))
@@ -81,7 +82,7 @@ func TestAReplacedOrderIsDueOnceItsReferenceIsDelivered(t *testing.T) {
 func TestAnOrderThatIsJudgedAgainAfterALossEndsAsItDid(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		f.RequireWitness()
-		both, expired := []Submission{order("failed"), order("cancelled")}, payments.Reason{Code: OrderExpired}
+		both, expired := []Submission{order("failed"), order("cancelled")}, payments.Reason{Code: payment.OrderExpired}
 		backup := replicaOf(f.TB, f.TempDir()+"/backup.db").lead(time.Minute)
 		for cancelled, one := range map[string]*fixture{"cancelled": f, "failed": backup} {
 			one.accept(both...)
@@ -105,7 +106,7 @@ func TestARecoveredEndHasNoEventWhileItIsShownAsQueued(t *testing.T) {
 			one.accept(withheld)
 			ok(one.Cancel(f.Context(), IDOf("withheld")))
 		}
-		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: Cancelling}})
+		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: payment.Cancelling}})
 		recovering := replicaOf(f.TB, path)
 		f.is(recovering.SaveNotes(f.Context(), []reads.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
 		f.is(recovering.EndRecovered(f.Context(), IDOf("withheld")), nil)

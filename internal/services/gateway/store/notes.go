@@ -5,7 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -19,44 +20,23 @@ type note [21]byte
 // mostNotes is how many one batch logs. They take about 870,000 gas.
 const mostNotes = 1_000
 
-// fate is what had become of a payment. Its numbers are logged.
-type fate byte
-
-const (
-	wasAccepted fate = iota
-	// These two are orders that will not be sent. See masked.
-	wasCancelling
-	wasDenied
-	wasCancelled
-	wasFailed
-	wasSupplanted // It failed because its reference is used.
-	wasFoundPaid  // It is an order that shows the transfer of its reference, which somebody else may have made in another way.
-	wasSucceededOrphan
-	wasRefundedOrphan
-	wasPaidOrphan
-	wasOwedOrphan
-	wasUnpaidOrphan
-	wasUnknownOrphan
-	wasRefused
-
-	// withKeysID is added for a payment without HasOwnID.
-	withKeysID = 0x80
-)
+// withKeysID is added to the fate of a payment without HasOwnID.
+const withKeysID = 0x80
 
 // masked swaps wasCancelling and wasDenied for half of all requests, by a bit of their hash that is not logged. It is its own inverse.
-func (was fate) masked(p Payment) fate {
-	if request := p.requestHash(); (was == wasCancelling || was == wasDenied) && request[len(request)-1]&1 == 1 {
-		return wasCancelling + wasDenied - was
+func masked(was payment.Fate, p Payment) payment.Fate {
+	if request := p.requestHash(); (was == payment.WasCancelling || was == payment.WasDenied) && request[len(request)-1]&1 == 1 {
+		return payment.WasCancelling + payment.WasDenied - was
 	}
 	return was
 }
 
-func noteOf(p Payment, was fate) note {
+func noteOf(p Payment, was payment.Fate) note {
 	mark := p.orderMark()
-	if _, isOrphan := orphanEnds[was]; isOrphan && p.Request.LedgerReference != "" {
+	if was.IsOrphan() && p.Request.LedgerReference != "" {
 		mark = p.textMark()
 	}
-	if was = was.masked(p); !p.HasOwnID {
+	if was = masked(was, p); !p.HasOwnID {
 		was |= withKeysID
 	}
 	request := p.requestHash()
@@ -74,11 +54,11 @@ func (p Payment) orderMark() []byte {
 
 func (n note) orderMark() []byte { return n[13:] }
 
-func (n note) fate(p Payment) fate { return fate(n[12] &^ withKeysID).masked(p) }
-func (n note) hasOwnID() bool      { return n[12]&withKeysID == 0 }
+func (n note) fate(p Payment) payment.Fate { return masked(payment.Fate(n[12]&^withKeysID), p) }
+func (n note) hasOwnID() bool              { return n[12]&withKeysID == 0 }
 
 func (n note) isOf(p Payment) bool {
-	other := noteOf(p, wasAccepted)
+	other := noteOf(p, payment.WasAccepted)
 	return [12]byte(n[:]) == [12]byte(other[:])
 }
 
@@ -180,8 +160,8 @@ func (t *session) notesFor(seqs []int64, asking int) (notes []byte, _ error) {
 	}
 	for i := range stored {
 		was, at := fates[seqs[i]], t.slot(seqs[i])
-		if was == wasAccepted && i < asking && at.queue >= SponsoredDeposits && at.batch != 0 {
-			was = wasFoundPaid
+		if was == payment.WasAccepted && i < asking && at.queue.IsSponsored() && at.batch != 0 {
+			was = payment.WasFoundPaid
 		}
 		one := noteOf(stored[i], was)
 		notes = append(notes, one[:]...)
@@ -202,7 +182,7 @@ func (t *session) takeUnnoted(most int) (orders []int64, err error) {
 		}
 		for i := 0; i < len(seqs) && len(orders) < most; i++ {
 			at := t.slot(seqs[i])
-			if *next += step; at.queue >= SponsoredDeposits || next == &left.Old && at.stage.isUnpaid() {
+			if *next += step; at.queue.IsSponsored() || next == &left.Old && at.stage.isUnpaid() {
 				orders = append(orders, seqs[i])
 			}
 		}
@@ -221,29 +201,17 @@ func (t *session) takeUnnoted(most int) (orders []int64, err error) {
 	return orders, err
 }
 
-func (t *session) fates(stored []Payment) (map[int64]fate, error) {
+func (t *session) fates(stored []Payment) (map[int64]payment.Fate, error) {
 	if err := t.loadSlots(seqsOf(stored)...); err != nil {
 		return nil, err
 	}
 	fates, err := t.orphanFates(stored)
-	judged := slices.DeleteFunc(slices.Clone(stored), func(p Payment) bool { at := t.slot(p.Seq).stage; return at != deferred && !at.isUnpaid() })
-	if err != nil || len(judged) == 0 {
-		return fates, err
+	if err != nil {
+		return nil, err
 	}
-	reasons, err := t.reasons(seqsOf(judged))
-	for _, seq := range seqsOf(judged) {
-		switch at, code := t.slot(seq).stage, reasons[seq].Code; {
-		case at == cancelled:
-			fates[seq] = wasCancelled
-		case at == failed && code == string(client.ReferenceUsed):
-			fates[seq] = wasSupplanted
-		case at == failed:
-			fates[seq] = wasFailed
-		case code == Cancelling:
-			fates[seq] = wasCancelling
-		case code == Denied:
-			fates[seq] = wasDenied
-		}
+	verdicts, err := t.verdicts(slices.DeleteFunc(seqsOf(stored), func(seq int64) bool { return !t.slot(seq).stage.hasVerdict() }))
+	for seq := range verdicts {
+		fates[seq] = payment.FateOf(payments.Progress{Status: statuses[t.slot(seq).stage], Reason: verdicts[seq].Reason})
 	}
 	return fates, err
 }

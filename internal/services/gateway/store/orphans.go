@@ -9,9 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -75,7 +75,7 @@ func (s *Store) firstUncarried(ctx context.Context, side protocol.Side) (int64, 
 			return math.MaxInt64, err
 		}
 		for _, head := range page {
-			if after = head.Number; !head.IsCarried && head.Queue < SponsoredDeposits && head.Queue.Source() == side {
+			if after = head.Number; !head.IsCarried && !head.Queue.IsSponsored() && head.Queue.Source() == side {
 				return head.Number, nil
 			}
 		}
@@ -111,30 +111,30 @@ func (s *Store) DoubtOrphanedOrders(ctx context.Context, number int64, seqs []in
 }
 
 func (s *Store) doubtLike(ctx context.Context, b Batch, paid PaidOrphans, isDropped func(*Member) bool) error {
-	changes := map[int64]payments.Progress{}
+	var reports []Report
 	for i := range b.Members {
 		m := &b.Members[i]
 		if doubt, isLike := paid.Doubt(b.Queue, m); isLike && m.IsFollowed() && isDropped(m) {
-			changes[m.Seq] = doubt
+			reports = append(reports, Report{m.Seq, doubt})
 		}
 	}
-	if len(changes) == 0 {
+	if len(reports) == 0 {
 		return nil
 	}
-	return s.write(ctx, func(t *session) error { return t.update(b.Number, false, changes) })
+	return s.Record(ctx, b.Number, reports)
 }
 
-// Doubt returns the progress of a member that its source lacks, if it is like any of the orphans. No ledger says which payment an orphan was.
-func (paid PaidOrphans) Doubt(queue Queue, m *Member) (doubt payments.Progress, isLike bool) {
+// Doubt returns the doubt about a member that its source lacks, if it is like any of the orphans. No ledger says which payment an orphan was.
+func (paid PaidOrphans) Doubt(queue Queue, m *Member) (doubt payment.Doubted, isLike bool) {
 	alike := paid.Like(queue, m)
 	if len(alike) == 0 {
 		return doubt, false
 	}
-	doubt.Status = payments.Sending
 	if !slices.ContainsFunc(alike, func(o following.Orphan) bool { return o.Tx != alike[0].Tx }) {
-		doubt.Destination.Hash = alike[0].Tx
+		doubt.Delivery = alike[0].Tx
 	}
-	return Doubt(fmt.Sprintf("Its source does not have it, and a repair has let stand %d like transfers that the source does not have either.", len(alike))).On(doubt), true
+	doubt.Why = payment.Doubt(fmt.Sprintf("Its source does not have it, and a repair has let stand %d like transfers that the source does not have either.", len(alike)))
+	return doubt, true
 }
 
 // Like returns the orphans that have a member's sender, recipient and amount.

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -32,41 +33,6 @@ func (t *session) show(id ID) (payments.Payment, error) {
 
 // errRowMissing is for a row that another one names. PostgreSQL takes a page of zeros for an empty one, even with data_checksums.
 var errRowMissing = fmt.Errorf("%w: a payment's status is missing", errCorrupt)
-
-const notSent = "The gateway will not send the order. Anyone who has it still can, until its valid_before or until its sender cancels its reference."
-
-// Cancel ends a queued payment of the treasury, or withholds a queued order, and may be repeated. Any other payment is returned
-// with ErrNotCancellable.
-func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
-	return s.cancel(ctx, id, func(t *session) error { return t.state.checkFresh() })
-}
-
-func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (described payments.Payment, err error) {
-	err = s.write(ctx, func(t *session) (err error) {
-		if err := check(t); err != nil {
-			return err
-		}
-		var p Payment
-		if p, described, err = t.get(id); err != nil || described.Status != payments.Queued {
-			return err // A refusal commits too, so that the status which it names is durable.
-		}
-		if made, err := lookalikes(t, p); err != nil || made.has(p.likeness()) {
-			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
-		}
-		verdict, isRepeat := Verdict{Seq: p.Seq, Reason: payments.Reason{Code: Cancelling}}, described.Reason.Code == Cancelling
-		if described.Progress = (payments.Progress{Status: payments.Cancelled}); p.Request.Order != nil {
-			verdict.Until, verdict.Reason.Message = timeOf(t.now), notSent
-			if described.Progress = (payments.Progress{Status: payments.Queued, Reason: verdict.Reason}); !isRepeat {
-				t.askForNotes([]int64{p.Seq})
-			}
-		}
-		return t.judge([]Verdict{verdict})
-	})
-	if err == nil && described.Status != payments.Cancelled && described.Reason.Code != Cancelling {
-		err = fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
-	}
-	return described, err
-}
 
 // Payments returns the payments that have some Seqs, in the same order.
 func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
@@ -142,7 +108,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 			batched = append(batched, place{at.batch, p.Seq})
 		}
 	}
-	reasons, err := t.reasons(judged)
+	verdicts, err := t.verdicts(judged)
 	if err != nil {
 		return nil, err
 	}
@@ -154,16 +120,16 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
 		if member, isBatched := members[p.Seq]; isBatched {
-			if why := t.state.Queues[p.Queue].Waiting; member.Progress.Status == payments.Sending && (why.Code == LedgerBusy || why.Code == LedgerUnreachable) {
+			if why := t.state.Queues[p.Queue].Waiting; member.Progress.Status == payments.Sending && (why.Code == payment.LedgerBusy || why.Code == payment.LedgerUnreachable) {
 				member.Progress.Reason = cmp.Or(member.Progress.Reason, why)
 			}
 			return t.store.present(p, member.Ref, member.Progress)
 		}
 		at := t.slot(p.Seq).stage
-		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
+		progress := payments.Progress{Status: statuses[at], Reason: verdicts[p.Seq].Reason}
 		if at == queued {
 			progress.Reason = t.state.Queues[p.Queue].Waiting
-		} else if code := progress.Reason.Code; at == cancelled && code != InDoubt && code != Settled {
+		} else if code := progress.Reason.Code; at == cancelled && code != payment.InDoubt && code != payment.Settled {
 			progress.Reason = payments.Reason{}
 		}
 		return t.store.present(p, t.store.claimOf(p).ref, progress)

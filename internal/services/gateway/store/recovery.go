@@ -8,6 +8,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -97,31 +98,14 @@ func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
 	return err
 }
 
-// Reopen queues a failed or cancelled payment that a recovery has found to be made, so that Adopt takes it up.
-func (s *Store) Reopen(ctx context.Context, id ID) error {
-	return s.write(ctx, func(t *session) error {
-		p, _, err := t.get(id)
-		if err == nil && t.slot(p.Seq).stage.isUnpaid() {
-			t.move(p.Seq, queued, 0)
-			t.exec("DELETE FROM gateway_verdicts WHERE seq = $1", p.Seq)
-			t.exec("DELETE FROM gateway_doubts WHERE seq = $1", p.Seq)
-		}
-		return err
-	})
-}
-
-// EndAsNoted gives a payment for which Findings gives EndedOtherwise the end of its note. The database's own was never shown, since
-// it has no note.
-func (s *Store) EndAsNoted(ctx context.Context, id ID) error {
+// Review tells a payment that is in no batch what a recovery has found of it.
+func (s *Store) Review(ctx context.Context, id ID, found payment.Event) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
 		if err != nil {
 			return err
 		}
-		t.move(p.Seq, queued, 0)
-		t.isReview = true // The new event replaces the one that waits.
-		// Where the note says that it failed, judge keeps to that.
-		return t.judge([]Verdict{wasCancelled.verdict(p.Seq, timeOf(t.now))})
+		return t.tell(p, found, nil)
 	})
 }
 

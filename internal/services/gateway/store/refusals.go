@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 // refusalsMigration adds a row for each key that has been refused.
@@ -116,7 +117,7 @@ func (t *session) refusalRow(id int64, refused *RefusedError) row {
 var notedCodes = []payments.Code{payments.InvalidRequest, payments.LimitExceeded, payments.ReferenceInUse, payments.OrderExpired}
 
 func refusalNote(id int64, code payments.Code) note {
-	n := note{12: byte(wasRefused), 13: byte(max(slices.Index(notedCodes, code), 0))}
+	n := note{12: byte(payment.WasRefused), 13: byte(max(slices.Index(notedCodes, code), 0))}
 	binary.BigEndian.PutUint64(n[:], uint64(id))
 	return n
 }
@@ -149,7 +150,7 @@ func (t *session) takeRefusals(most int) ([]byte, error) {
 // splitNotes returns a batch's notes of refusals, and those of payments.
 func splitNotes(logged []byte) (refused, others []note) {
 	for ; len(logged) >= len(note{}); logged = logged[len(note{}):] {
-		if one := note(logged); fate(one[12]) == wasRefused {
+		if one := note(logged); payment.Fate(one[12]) == payment.WasRefused {
 			refused = append(refused, one)
 		} else {
 			others = append(others, one)

@@ -60,14 +60,3 @@ func (t *session) returns(seqs []int64) (map[int64][]Return, error) {
 		return err
 	}, "SELECT seq, batch, body FROM gateway_returns WHERE seq = ANY($1) ORDER BY seq, batch DESC", seqs)
 }
-
-// dateByReturns gives those of some failures and cancellations that a batch has given back the block on which they rest.
-func (t *session) dateByReturns(ends []change) error {
-	returns, err := t.returns(mapped(ends, func(c change) int64 { return c.seq }))
-	for i := range ends {
-		if all := returns[ends[i].seq]; len(all) > 0 {
-			ends[i].AsOf = all[0].AsOf
-		}
-	}
-	return err
-}

@@ -54,7 +54,7 @@ func (term *Term) Reopen(ctx context.Context, number int64) (b Batch, _ error) {
 			return err
 		}
 		b.IsCarried = false
-		return t.apply(b, nil)
+		return t.record(&b, nil, nil)
 	})
 	return b.withoutLeavers(), err
 }
@@ -65,5 +65,5 @@ func (t *session) reopen(side protocol.Side, number int64) error {
 		return err
 	}
 	b.IsCarried = false
-	return t.apply(b, nil)
+	return t.record(&b, nil, nil)
 }

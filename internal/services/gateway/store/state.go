@@ -33,6 +33,8 @@ type state struct {
 
 	HasLostOrphans bool `json:",omitzero"` // whether gateway_lost_orphans has rows
 
+	Compared [len(protocol.Sides)]Compared `json:",omitzero"`
+
 	// PrunedDeadline is the latest valid_before of an order that has been pruned.
 	PrunedDeadline uint64 `json:",omitzero"`
 

@@ -5,39 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/client"
-	"trestle.example/trestle/client/payments"
-	sends "trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
-
-// The reasons that withhold an order. The gateway never sends it, but anyone else still can, so it stays deferred until
-// the ledger shows its end.
-const (
-	Cancelling = "cancelling"
-	Denied     = "screening_denied"
-)
-
-// Two reasons for which the ledger refuses an order, beside the client's obstacles.
-const (
-	OrderRefused = "order_refused"
-	OrderExpired = "order_expired"
-)
-
-// The reasons of a queue that hold for the payments which have left it for a block, too.
-const (
-	LedgerBusy        = "ledger_busy"
-	LedgerUnreachable = "ledger_unreachable"
-)
-
-// IsWithheld reports whether a deferred order is never to be sent.
-func IsWithheld(why payments.Reason) bool { return why.Code == Cancelling || why.Code == Denied }
-
-// IsRefused reports whether a deferred order has a fault of its own, which may or may not pass.
-func IsRefused(why payments.Reason) bool {
-	return slices.Contains([]client.Obstacle{
-		sends.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown, OrderRefused, OrderExpired,
-	}, client.Obstacle(why.Code))
-}
 
 // Due returns those of a queue's deferred payments that have been due for longest, in order of arrival, each with its Deferral.
 // They stay deferred until they are sealed, failed or requeued, so they never hold up the queue.
@@ -60,92 +29,18 @@ func (term *Term) Due(ctx context.Context, queue Queue, limit int) (due []Paymen
 	return due, err
 }
 
-// Requeue puts deferred payments back in their places in the queue, unless they are withheld.
-func (term *Term) Requeue(ctx context.Context, seqs []int64) error {
-	return term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
-		deferrals, err := t.deferrals(seqs)
-		var moved []int64
-		for seq, why := range deferrals {
-			if !IsWithheld(why) {
-				t.move(seq, queued, 0)
-				moved = append(moved, seq)
-			}
-		}
-		t.deleteVerdicts(moved)
-		return err
-	})
-}
-
-// judge ends or defers queued payments, whose slots are loaded.
+// judge ends or defers queued payments. It returns ErrChanged if one is no longer queued.
 func (t *session) judge(verdicts []Verdict) error {
-	deferrals, err := t.deferrals(mapped(verdicts, func(v Verdict) int64 { return v.Seq }))
-	if err != nil {
-		return err
-	}
-	noted, err := t.notedEnds(verdicts)
-	if err != nil {
-		return err
-	}
-	var rows []row
-	var denied []int64
-	var ends []change
-	for _, v := range verdicts {
-		var due int64
-		was, asOf := deferrals[v.Seq], v.AsOf
-		isCancelled := v.Reason.Code == Cancelling || was.Code == Cancelling && v.Reason.Code != string(client.ReferenceUsed) // It may have been cancelled after it was judged.
-		if end, isNoted := noted[v.Seq]; isNoted && isCancelled != (end == wasCancelled) {
-			v, isCancelled = end.verdict(v.Seq, time.Time{}), end == wasCancelled
+	return t.update(NoBatch, mapped(verdicts, func(v Verdict) Report {
+		if v.Until.IsZero() {
+			return Report{v.Seq, payment.Unpayable{Reason: v.Reason, AsOf: v.AsOf}}
 		}
-		switch {
-		case !t.slot(v.Seq).stage.isQueued():
-			return ErrChanged
-		case IsWithheld(was) && !v.Until.IsZero() && v.Reason.Code != was.Code && v.Reason.Code != Cancelling: // It was withheld after it was judged.
-			continue
-		case !v.Until.IsZero():
-			t.move(v.Seq, deferred, 0)
-			if due = max(v.Until.UnixMicro(), 1); v.Reason.Code == Denied && !IsWithheld(was) {
-				denied = append(denied, v.Seq)
-			}
-		case isCancelled:
-			t.move(v.Seq, cancelled, 0)
-			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled, AsOf: asOf}})
-		default:
-			t.move(v.Seq, failed, 0)
-			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason, AsOf: asOf}})
-		}
-		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).queue)}, encodeRow(reasonFormat, &v.Reason)})
-	}
-	if err := t.dateByReturns(ends); err != nil {
-		return err
-	}
-	t.saveVerdicts(rows)
-	t.askForNotes(denied)
-	t.announce(0, ends)
-	return nil
+		return Report{v.Seq, payment.Blocked{Reason: v.Reason, Until: v.Until}}
+	}), ErrChanged)
 }
 
-func (t *session) saveVerdicts(rows []row) {
-	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
-}
-
-// undefer is for the members of some batches that are about to be sealed, and whose slots are loaded.
-//
-// SECURITY: a withheld order may be only in a batch that is not sent.
-func (t *session) undefer(batches []Batch) error {
-	deferrals, err := t.deferrals(slices.Concat(mapped(batches, Batch.seqs)...))
-	var seqs []int64
-	for _, b := range batches {
-		for i := range b.Members {
-			if why, isDeferred := deferrals[b.Members[i].Seq]; IsWithheld(why) && !b.IsCarried {
-				return ErrChanged
-			} else if isDeferred {
-				seqs = append(seqs, b.Members[i].Seq)
-			}
-		}
-	}
-	t.deleteVerdicts(seqs)
-	return err
-}
+// hasVerdict reports whether a payment's reason is in gateway_verdicts, and not in a batch or its queue's tally.
+func (s stage) hasVerdict() bool { return s == deferred || s.isUnpaid() }
 
 func (t *session) deleteVerdicts(seqs []int64) {
 	if len(seqs) > 0 {
@@ -158,32 +53,31 @@ func (t *session) addDeferrals(stored []Payment) error {
 	if err := t.loadSlots(seqsOf(stored)...); err != nil {
 		return err
 	}
-	deferrals, err := t.deferrals(seqsOf(stored))
+	verdicts, err := t.verdicts(slices.DeleteFunc(seqsOf(stored), func(seq int64) bool { return t.slot(seq).stage != deferred }))
 	for i := range stored {
-		stored[i].Deferral = deferrals[stored[i].Seq]
+		stored[i].Deferral = verdicts[stored[i].Seq].Reason
 	}
 	return err
 }
 
-// deferrals returns the reasons of those of some payments that are deferred. Their slots must be loaded.
-func (t *session) deferrals(seqs []int64) (map[int64]payments.Reason, error) {
-	return t.reasons(slices.DeleteFunc(slices.Clone(seqs), func(seq int64) bool { return t.slot(seq).stage != deferred }))
-}
-
-func (t *session) reasons(seqs []int64) (map[int64]payments.Reason, error) {
-	reasons := map[int64]payments.Reason{}
+// verdicts returns the stored ones of some payments, by Seq.
+func (t *session) verdicts(seqs []int64) (map[int64]Verdict, error) {
+	verdicts := map[int64]Verdict{}
 	if len(seqs) == 0 {
-		return reasons, nil
+		return verdicts, nil
 	}
-	return reasons, t.each(func(rows scanner) error {
-		var seq int64
+	return verdicts, t.each(func(rows scanner) error {
+		var v Verdict
+		var due int64
 		var body []byte
-		var reason payments.Reason
-		if err := rows.Scan(&seq, &body); err != nil {
+		if err := rows.Scan(&v.Seq, &due, &body); err != nil {
 			return err
 		}
-		err := decode(reasonFormat, body, &reason)
-		reasons[seq] = reason
+		if due != 0 {
+			v.Until = timeOf(due)
+		}
+		err := decode(reasonFormat, body, &v.Reason)
+		verdicts[v.Seq] = v
 		return err
-	}, "SELECT seq, reason FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
+	}, "SELECT seq, due, reason FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
 }

@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/protocol"
 )
 
@@ -159,7 +160,7 @@ func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
 func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
 	return reading(ctx, s, func(t *session) (bool, error) {
 		p, described, err := t.get(id)
-		if err = cmp.Or(t.state.checkFresh(), err); err != nil || !stageOf(described.Status).isUnpaid() && !IsWithheld(described.Reason) {
+		if err = cmp.Or(t.state.checkFresh(), err); err != nil || !stageOf(described.Status).isUnpaid() && !payment.IsWithheld(described.Reason) {
 			return true, err
 		}
 		held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = $1", p.Seq)

@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -87,6 +88,10 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	var payable []sending.LinkedOrder
 	var members []store.Member
 	for i, verdict := range checked.Verdicts {
+		if p := &queued[i]; payment.IsWithheld(p.Deferral) && verdict.Use == nil { // Its reference has not made it.
+			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: p.Deferral})
+			continue
+		}
 		if verdict.Err != nil {
 			c.setAside(&plan, &queued[i], verdict)
 			continue
@@ -125,6 +130,9 @@ func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client
 		return
 	}
 	reason := payments.Reason{Code: string(verdict.Obstacle), Message: verdict.Err.Error()}
+	if payment.IsWithheld(p.Deferral) && !until.IsZero() {
+		reason = p.Deferral
+	}
 	plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: until})
 }
 

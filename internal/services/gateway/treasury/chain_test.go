@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
@@ -48,7 +49,7 @@ func TestABatchWhoseMemberWasPaidByHandStillRunsItsLink(t *testing.T) {
 		byHand, _ := l.Connect()
 		must.Get(byHand.Send(t.Context(), gatewaytest.Treasury, client.Deposit(shop, dollar, "urgent")))
 		byHand.Close()
-		must.NoError(t, term.Record(t.Context(), 1, map[int64]payments.Progress{1: {Status: payments.Succeeded}}))
+		must.NoError(t, term.Record(t.Context(), 1, store.Reports([]int64{1}, payment.Seen{Progress: payments.Progress{Status: payments.Succeeded}})))
 		db.Close()
 
 		p := l.StartPayer(t, folder, dollar)
@@ -164,7 +165,7 @@ func TestAPaymentSaysWhyItIsSentAgainAfterAReorg(t *testing.T) {
 		p, one := l.StartPayer(t, t.TempDir(), 0), some("dropped", 1, store.Deposits, shop, dollar)
 		p.Accept(one...)
 		dropFrom(l, protocol.Ashgrove, p.Await(payments.Sent, string(transfer.ForDepth), one...).Source.Block)
-		p.Await(payments.Sending, store.LedgerBusy, one...)
+		p.Await(payments.Sending, payment.LedgerBusy, one...)
 		p.Await(payments.Succeeded, "", one...)
 	})
 }
@@ -221,11 +222,11 @@ func TestAFailedPaymentThatADeepReorgPaysIsListed(t *testing.T) {
 		if listed.Shown.Status != payments.Succeeded {
 			t.Errorf("the list says that it is %s", listed.Evidence())
 		}
-		if err := p.Settle(listed.ID, recovery.Unpaid); err == nil {
+		if err := p.Settle(listed.ID, payment.Unpaid); err == nil {
 			t.Error("it was settled as unpaid")
 		}
 		must.NoError(t, p.Settle(listed.ID, "succeeded"))
-		p.Await(payments.Failed, store.Settled, revived...)
+		p.Await(payments.Failed, payment.Settled, revived...)
 		p.ExpectHolds(suspect, 0, dollar)
 	})
 }

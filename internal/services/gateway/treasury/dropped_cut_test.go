@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -28,11 +26,13 @@ func TestTheTreasuryGoesOnAfterAReorgHasDroppedARecoverysCutAndAllLinksBeforeIt(
 		govern(l, repairAndResume)
 		p = l.StartPayer(t, folder, 0)
 		p.Accept(next...)
-		time.Sleep(5 * time.Minute)
-		var found error
-		if must.Get(p.Store.Backlog(t.Context())).Stale == "" && must.Get(p.Store.GetByKey(t.Context(), next[0].Key)).Status == payments.Queued {
-			found = errors.New("it neither sends nor asks for a recovery")
+		for deadline := time.Now().Add(5 * time.Minute); must.Get(p.Store.NeedsRecovery(t.Context())) == ""; time.Sleep(time.Second) {
+			if time.Now().After(deadline) {
+				t.Fatal("it neither sends nor asks for a recovery")
+			}
 		}
-		knownbug.Expect(t, "gatewaysim-10", "neither sends", found)
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+		p.Await(payments.Succeeded, "", next...)
+		p.ExpectHolds(shop, 0, 3*dollar)
 	})
 }

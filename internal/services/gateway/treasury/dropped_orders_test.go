@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,9 +9,9 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -26,9 +25,9 @@ func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
 		reason                   string
 		dollars                  protocol.Amount
 	}{
-		"undelivered":            {false, false, payments.Failed, store.OrderExpired, 0},
-		"undelivered, restarted": {true, false, payments.Failed, store.OrderExpired, 0},
-		"delivered":              {true, true, payments.Sending, store.InDoubt, dollar},
+		"undelivered":            {false, false, payments.Failed, payment.OrderExpired, 0},
+		"undelivered, restarted": {true, false, payments.Failed, payment.OrderExpired, 0},
+		"delivered":              {true, true, payments.Sending, payment.InDoubt, dollar},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
@@ -90,7 +89,7 @@ func TestADeliveredOrderDoesNotFailBetweenADeepReorgAndThePause(t *testing.T) {
 		p := l.StartSponsor(t, folder, nil)
 		time.Sleep(20 * time.Second)
 		govern(l, repairAndResume)
-		p.Await(payments.Sending, store.InDoubt, order)
+		p.Await(payments.Sending, payment.InDoubt, order)
 		p.ExpectHolds(shop, dollar, 0)
 	})
 }
@@ -109,18 +108,20 @@ func TestAFailedOrderThatIsDeliveredAfterADeepReorgIsListed(t *testing.T) {
 		})
 		dropFrom(l, protocol.Ashgrove, delivery.Number)
 		p := l.StartSponsor(t, folder, nil)
-		p.Await(payments.Failed, store.OrderExpired, order)
+		p.Await(payments.Failed, payment.OrderExpired, order)
 		for _, tx := range delivery.Txs {
 			l.Submit(protocol.Ashgrove, tx)
 		}
 		time.Sleep(20 * time.Second)
 		govern(l, repairAndResume)
-		time.Sleep(time.Minute)
-		p.ExpectHolds(shop, dollar, 0)
-		var found error
-		if len(p.Doubts()) == 0 {
-			found = errors.New("it is paid, failed and not listed")
+		listed := p.AwaitDoubt(payments.Failed, order.Key)
+		if p.ExpectHolds(shop, dollar, 0); len(listed.Like) != 1 {
+			t.Errorf("it is listed as %s", listed.Evidence())
 		}
-		knownbug.Expect(t, "gatewaysim-9", "not listed", found)
+		must.NoError(t, p.Settle(listed.ID, "succeeded"))
+		p.Kill()
+		p = l.StartSponsor(t, folder, nil)
+		time.Sleep(20 * time.Second)
+		p.Await(payments.Failed, payment.Settled, order)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -50,7 +51,7 @@ func TestARecoverySettlesAPaymentThatWasDeliveredAndThenDropped(t *testing.T) {
 		end   payments.Progress
 	}{
 		"an instant one": {store.Instant, payments.Progress{Status: payments.Succeeded}},
-		"a deposit":      {store.Deposits, payments.Progress{Status: payments.Sending, Reason: payments.Reason{Code: store.InDoubt}}},
+		"a deposit":      {store.Deposits, payments.Progress{Status: payments.Sending, Reason: payments.Reason{Code: payment.InDoubt}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
@@ -88,7 +89,7 @@ func TestALostOrderIsNotSentAgainToEndsThatWouldTakeItAfterARepair(t *testing.T)
 		p, unlike := l.StartSponsor(t, folder, nil), order("unlike", 2*dollar)
 		p.Accept(lost, unlike)
 		p.Await(payments.Succeeded, "", unlike)
-		p.Await(payments.Queued, store.OrderRefused, lost)
+		p.Await(payments.Queued, payment.OrderRefused, lost)
 		p.Kill()
 		l.Sleep(24 * time.Hour)
 		time.Sleep(2 * gatewaytest.AshgroveBlockTime)

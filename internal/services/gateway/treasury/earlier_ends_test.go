@@ -10,7 +10,7 @@ import (
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
-	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -31,11 +31,11 @@ func TestAPaymentWhoseCopyARepairVoidedSucceedsAgainAfterALoss(t *testing.T) {
 		p, copied := recovered(t, l), some("copied", 1, store.Deposits, shop, dollar)
 		p.Accept(copied...)
 		listed := p.AwaitDoubt(payments.Sent, copied[0].Key)
-		if err := p.Settle(listed.ID, recovery.Unpaid); err == nil || listed.Shown.Reason.Code != "void_paid" {
+		if err := p.Settle(listed.ID, payment.Unpaid); err == nil || listed.Shown.Reason.Code != "void_paid" {
 			t.Errorf("it is listed as %q, and paying it again gets %v", listed.Evidence(), err)
 		}
 		must.NoError(t, p.Settle(listed.ID, "succeeded"))
-		p.Await(payments.Succeeded, store.Settled, copied...)
+		p.Await(payments.Succeeded, payment.Settled, copied...)
 		p.ExpectHolds(shop, 0, 2*dollar)
 	})
 }
@@ -65,7 +65,7 @@ func TestAPaymentThatAnEarlierReleasesRecoveryLeftSendingIsMade(t *testing.T) {
 		strand(t, nodes, db, stuck)
 		db.Close()
 		p := l.StartPayer(t, folder, dollar)
-		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, stuck[0].Key).ID, recovery.Unpaid))
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, stuck[0].Key).ID, payment.Unpaid))
 		p.Await(payments.Succeeded, "", stuck...)
 	})
 }

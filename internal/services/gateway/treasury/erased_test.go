@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -29,8 +30,8 @@ func makeGood(t *testing.T, p *gatewaytest.Payer, erased payments.Payment, total
 	if err := p.Settle(listed.ID, "voided"); err == nil || listed.Evidence() != "in no block" {
 		t.Errorf("it is listed as %q, and another end gets %v", listed.Evidence(), err)
 	}
-	must.NoError(t, p.Settle(listed.ID, recovery.Unpaid))
-	if err := p.Settle(listed.ID, recovery.Unpaid); !errors.Is(err, store.ErrNotInDoubt) {
+	must.NoError(t, p.Settle(listed.ID, payment.Unpaid))
+	if err := p.Settle(listed.ID, payment.Unpaid); !errors.Is(err, store.ErrNotInDoubt) {
 		t.Errorf("settling it again gets %v", err)
 	}
 	p.Await(payments.Succeeded, "", store.Submission{Payment: store.Payment{Key: "again-" + erased.ID}})
@@ -154,12 +155,12 @@ func TestAnErasedPaymentWhoseBatchCanStillRunIsNotMadeGood(t *testing.T) {
 		p.RefuseTransactions(true)
 		dropFrom(l, protocol.Brindle, dropped.Source.Block)
 		time.Sleep(time.Second)
-		if err := p.Settle(dropped.ID, recovery.Unpaid); err == nil || !strings.Contains(err.Error(), "may still run") {
+		if err := p.Settle(dropped.ID, payment.Unpaid); err == nil || !strings.Contains(err.Error(), "may still run") {
 			t.Errorf("paying it again gets %v", err)
 		}
 		p.RefuseTransactions(false)
 		listed := p.AwaitDoubt(payments.Succeeded, dropped.IdempotencyKey)
-		if err := p.Settle(dropped.ID, recovery.Unpaid); err == nil {
+		if err := p.Settle(dropped.ID, payment.Unpaid); err == nil {
 			t.Error("it is paid again, although its batch has run")
 		}
 		must.NoError(t, p.Settle(dropped.ID, "succeeded"))
@@ -183,7 +184,7 @@ func TestAnOrderThatIsSettledAsUnpaidEndsAsCancelled(t *testing.T) {
 		db.Close()
 		dropForeign(t, l, nodes, sign("another"))
 		p := l.StartSponsor(t, folder, nil)
-		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, order.Key).ID, recovery.Unpaid))
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, order.Key).ID, payment.Unpaid))
 		p.Await(payments.Cancelled, "", order)
 	})
 }
@@ -198,7 +199,7 @@ func TestAPaymentThatARecoveryFoundAndAReorgThenErasedIsListed(t *testing.T) {
 		must.NoError(t, recoverWith(t, l, folder, recovery.Config{}))
 		p, again := l.StartPayer(t, folder, 10*dollar), some("erased", 1, store.Instant, shop, dollar)
 		p.Accept(again...)
-		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, again[0].Key).ID, recovery.Unpaid))
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, again[0].Key).ID, payment.Unpaid))
 		p.Await(payments.Succeeded, "", again...)
 		p.ExpectHolds(shop, 0, dollar)
 	})
@@ -225,7 +226,7 @@ func TestAPaymentWhoseBatchRanAgainEmptyAfterItsBackupIsListed(t *testing.T) {
 		govern(l, repairAndResume)
 		must.NoError(t, recoverWith(t, l, backup, recovery.Config{PayQueued: true}))
 		p = l.StartPayer(t, backup, dollar)
-		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, dropped[0].Key).ID, recovery.Unpaid))
+		must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, dropped[0].Key).ID, payment.Unpaid))
 		p.Await(payments.Succeeded, "", dropped...)
 		p.ExpectHolds(shop, 2*dollar, 0)
 	})
@@ -236,7 +237,7 @@ func TestTheFloatDoesNotWaitForARefillThatIsInDoubt(t *testing.T) {
 		db, refill := l.OpenStore(t, t.TempDir()), some("refill", 1, store.Deposits, own, dollar)
 		refill[0].IsRefill = true
 		must.Get(db.Accept(t.Context(), refill))
-		must.NoError(t, db.DoubtQueued(t.Context(), store.IDOf(refill[0].Key), store.LikeLostOrphan))
+		must.NoError(t, db.Review(t.Context(), store.IDOf(refill[0].Key), payment.Doubted{Why: payment.LikeLostOrphan}))
 		if coming := must.Get(db.Backlog(t.Context())).Refills; coming != 0 {
 			t.Errorf("%s counts as on its way", coming)
 		}
@@ -288,17 +289,17 @@ func TestAFailedOrderThatADeepReorgLetsBePaidIsListed(t *testing.T) {
 				l.Halt(protocol.Ashgrove, false)
 				p = l.StartSponsor(t, folder, nil)
 				time.Sleep(30 * time.Second)
-				p.Await(payments.Failed, store.InDoubt, order)
-				if err := p.Settle(failed.ID, recovery.Unpaid); err == nil || !strings.Contains(err.Error(), "has not expired") {
+				p.Await(payments.Failed, payment.InDoubt, order)
+				if err := p.Settle(failed.ID, payment.Unpaid); err == nil || !strings.Contains(err.Error(), "has not expired") {
 					t.Errorf("while it can be paid, unpaid gets %v", err)
 				}
-				decision := recovery.Unpaid
+				decision := payment.Unpaid
 				if isPaid {
 					stranger, _ := l.Connect()
 					defer stranger.Close()
 					must.Get(stranger.Submit(t.Context(), gatewaytest.Treasury, *order.Request.Order))
 					p.AwaitDoubt(payments.Failed, order.Key)
-					if decision = "succeeded"; p.Settle(failed.ID, recovery.Unpaid) == nil {
+					if decision = "succeeded"; p.Settle(failed.ID, payment.Unpaid) == nil {
 						t.Error("it is settled as unpaid")
 					}
 				} else {
@@ -310,7 +311,7 @@ func TestAFailedOrderThatADeepReorgLetsBePaidIsListed(t *testing.T) {
 					p.AwaitDoubt(payments.Failed, order.Key)
 				}
 				must.NoError(t, p.Settle(failed.ID, decision))
-				if p.Await(payments.Failed, store.Settled, order); len(p.Doubts()) > 0 {
+				if p.Await(payments.Failed, payment.Settled, order); len(p.Doubts()) > 0 {
 					t.Error("it is still listed")
 				}
 			})
@@ -371,7 +372,7 @@ func TestADepositWhoseMintIsDroppedIsNotMadeGood(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		dropFrom(l, protocol.Brindle, minted.Destination.Block)
 		for range 60 {
-			if time.Sleep(time.Second); p.Settle(minted.ID, recovery.Unpaid) == nil {
+			if time.Sleep(time.Second); p.Settle(minted.ID, payment.Unpaid) == nil {
 				t.Fatal("it is made good")
 			}
 		}
@@ -394,12 +395,12 @@ func TestNothingIsPaidAgainWhileTheNodesCannotShowWhetherARepairIsDue(t *testing
 		p.Kill()
 		db := l.OpenStore(t, folder)
 		answers := must.Get(db.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: "doubted", Request: payments.Request{Recipient: shop, Amount: dollar}}}}))
-		must.NoError(t, db.DoubtQueued(t.Context(), id, store.Stranded))
+		must.NoError(t, db.Review(t.Context(), id, payment.Doubted{Why: payment.Stranded}))
 		time.Sleep(time.Minute)
 		must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Deposit(suspect, dollar, "on its way")))
 		link.PruneLogs()
 		config := recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, Out: t.Output()}
-		err := recovery.Settle(t.Context(), config, map[string]recovery.Decision{answers[0].Payment.ID: recovery.Unpaid})
+		err := recovery.Settle(t.Context(), config, map[string]payment.Decision{answers[0].Payment.ID: payment.Unpaid})
 		if err == nil || !strings.Contains(err.Error(), "whether a repair is due") {
 			t.Errorf("paying it again gets %v", err)
 		}

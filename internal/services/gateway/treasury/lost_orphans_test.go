@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -58,7 +59,7 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 		seen, end            payments.Progress
 		isQueuedInTheOldCopy bool
 	}{
-		"it had succeeded": {seen: payments.Progress{Status: payments.Succeeded}, end: payments.Progress{Status: payments.Succeeded, Reason: payments.Reason{Code: store.InDoubt}}},
+		"it had succeeded": {seen: payments.Progress{Status: payments.Succeeded}, end: payments.Progress{Status: payments.Succeeded, Reason: payments.Reason{Code: payment.InDoubt}}},
 		"it was voided": {
 			payments.Progress{Status: payments.Sent, Reason: payments.Reason{Code: string(transfer.ForDepth)}},
 			payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: "void_unknown"}}, true,
@@ -71,7 +72,7 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 				p := l.StartPayer(t, folder, dollar)
 				payOne(p, "later", store.Deposits)
 				status := map[bool]payments.Status{false: payments.Succeeded, true: payments.Sending}[c.isQueuedInTheOldCopy]
-				must.NoError(t, p.Settle(p.AwaitDoubt(status, dropped[0].Key).ID, recovery.Decision(c.end.Status)))
+				must.NoError(t, p.Settle(p.AwaitDoubt(status, dropped[0].Key).ID, payment.Decision(c.end.Status)))
 				time.Sleep(time.Minute)
 				must.NoError(t, p.Store.Prune(t.Context(), time.Second))
 				expectKeptOut(t, p, dropped[0])
@@ -114,7 +115,7 @@ func TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair(t *testing.T) {
 		govern(l, repairAndResume)
 		p = l.StartSponsor(t, folder, nil)
 		p.SettleAsPaid(orders[0])
-		p.Await(payments.Failed, store.OrderExpired, orders[1])
+		p.Await(payments.Failed, payment.OrderExpired, orders[1])
 		p.ExpectHolds(shop, dollar, 0)
 	})
 }

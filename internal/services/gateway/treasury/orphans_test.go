@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -66,7 +67,7 @@ func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 
 				p = l.StartPayer(t, folder, dollar)
 				if c.isRecovered { // Data that was lost could have had it sent.
-					must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, later[0].Key).ID, recovery.Unpaid))
+					must.NoError(t, p.Settle(p.AwaitDoubt(payments.Sending, later[0].Key).ID, payment.Unpaid))
 				}
 				p.Await(payments.Succeeded, "", later...)
 				p.ExpectHolds(shop, c.dollars, c.backed)
@@ -214,7 +215,7 @@ func TestAnothersLikeBurnIsNotTakenForTheTreasurys(t *testing.T) {
 		if _, err := p.Store.Cancel(t.Context(), store.IDOf(unsent[0].Key)); len(listed.Like) != 1 || !errors.Is(err, store.ErrNotCancellable) {
 			t.Errorf("it is listed as %q, and a cancellation gets %v", listed.Evidence(), err)
 		}
-		must.NoError(t, p.Settle(listed.ID, recovery.Unpaid))
+		must.NoError(t, p.Settle(listed.ID, payment.Unpaid))
 		p.Await(payments.Succeeded, "", unsent...)
 		p.ExpectHolds(shop, 2*dollar, 0)
 	})

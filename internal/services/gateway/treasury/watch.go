@@ -117,9 +117,9 @@ func (c *carrier) mend(ctx context.Context) {
 		if err != nil {
 			return err
 		}
-		if isKnown, err := c.config.Store.KnowsLink(ctx, c.side, last.Hash); err != nil {
+		if next, err := c.config.Store.BatchAfter(ctx, c.side, last.Hash); err != nil {
 			return err
-		} else if !isKnown {
+		} else if next == 0 { // Even if the reorg has left no link at all, only a recovery can begin a chain there.
 			return c.config.Store.MarkStale(ctx, c.lacks(c.side, last))
 		}
 		return c.config.Store.Rewind(ctx, c.side, last.Hash)

@@ -1,0 +1,61 @@
+package payment
+
+import (
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// ProgressOf puts a transfer in a payment's terms. It may leave out the reason's message.
+func ProgressOf(t *transfer.Transfer) payments.Progress {
+	p := payments.Progress{
+		Status: payments.Sent, Reason: payments.Reason{Code: string(t.Reason)}, Transfer: t.ID,
+		Source: payments.Tx{Hash: t.Source.Hash, Block: t.Source.Block}, PaidOut: t.PaidOut, AsOf: t.AsOf,
+	}
+	if last := t.Leg().Destination; last != nil {
+		p.Destination = payments.Tx{Hash: last.Hash, Block: last.Block}
+	}
+	switch isPaid := t.Stage == transfer.Minted || t.Stage == transfer.Released; {
+	case t.Stage == transfer.Pending:
+		return payments.Progress{Status: payments.Sending, AsOf: t.AsOf}
+	case isPaid && t.Final():
+		p.Status = payments.Succeeded
+	case isPaid:
+		p.Status = payments.Delivered
+	case t.Stage == transfer.Owed && t.Refund != nil:
+		p.Status, p.Reason.Code = payments.Owed, "sender_blocked"
+	case t.Stage == transfer.Owed:
+		p.Status, p.Reason.Code = payments.Owed, "recipient_blocked"
+	case t.Stage == transfer.Voided && t.Final():
+		p.Status, p.Reason.Code = payments.Voided, "void_"+string(t.Void.Outcome)
+	case t.Stage == transfer.Voided:
+		p.Reason.Code = string(transfer.ForRepair)
+	case t.Stage == transfer.Refunded && t.Final() && t.Skipped == transfer.RecipientRefused:
+		p.Status, p.Reason.Code = payments.Refunded, "recipient_refused"
+	case t.Stage == transfer.Refunded && t.Final():
+		p.Status, p.Reason.Code = payments.Refunded, "deadline_passed"
+	case t.Refund != nil:
+		p.Reason.Code = string(transfer.Refunding)
+	case t.Stage == transfer.Held && !t.Source.Confirmations.Reached(): // Nodes that lag by a block look like that too.
+		p.Reason = payments.Reason{Code: string(transfer.ForDepth), Message: forDepth}
+	}
+	return p
+}
+
+const (
+	forDepth  = "It is waiting for confirmations."
+	forQuorum = "It is waiting for the signers."
+)
+
+// Explain is the message that ProgressOf leaves out. It is the transfer's own, without the counts, which would be out of date a block later.
+func Explain(t *transfer.Transfer, d *protocol.Deployment) string {
+	switch {
+	case t.Refund != nil && !t.Ended():
+		return "It was not minted, and is on its way back to its sender."
+	case t.Reason == transfer.ForDepth:
+		return forDepth
+	case t.Reason == transfer.ForQuorum:
+		return forQuorum
+	}
+	return t.Explain(*d)
+}
