@@ -53,7 +53,7 @@ func TestEveryAlertFiresWhenItShouldAndHasARunbook(t *testing.T) {
 	alerts := regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(rules, -1)
 	for _, match := range alerts {
 		name := match[1]
-		if !strings.Contains(cases, `{alertname="`+name+`"}`) {
+		if !strings.Contains(cases, `{alertname="`+name+`"`) {
 			t.Errorf("no case makes %s fire", name)
 		}
 		if !strings.Contains(runbook, "\n### "+name+"\n") || !strings.Contains(rules, "alerts.md#"+strings.ToLower(name)+"\n") {

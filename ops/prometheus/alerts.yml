@@ -1,4 +1,5 @@
 # "page" wakes somebody, and "ticket" can wait for the morning. A rule about a service that you do not run is silent.
+# Every rule is by route, so that a sound route hides no broken one. The label "ledger" is the side of a route: ashgrove or brindle.
 # Each alert has a heading in docs/runbooks/alerts.md, and a case in alerts_test.yml.
 groups:
   - name: every service
@@ -17,6 +18,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, and cannot do its job; /readyz says why."
           runbook: docs/runbooks/alerts.md#servicenotready
+      - alert: RouteNotReady
+        expr: trestle_route_ready == 0 unless ignoring (route) trestle_ready == 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot serve {{ $labels.route }}; /readyz/{{ $labels.route }} says why."
+          runbook: docs/runbooks/alerts.md#routenotready
       - alert: ServiceRestarting
         expr: changes(process_start_time_seconds{job="trestle"}[15m]) > 3
         labels: { severity: ticket }
@@ -30,7 +38,7 @@ groups:
         expr: trestle_signer_halted == 1
         labels: { severity: page }
         annotations:
-          summary: "The node of {{ $labels.instance }} contradicts the {{ $labels.direction }} that it signed."
+          summary: "Route {{ $labels.route }}: The node of {{ $labels.instance }} contradicts the {{ $labels.direction }} that it signed."
           runbook: docs/runbooks/alerts.md#signerhalted
 
   - name: coordinator
@@ -40,7 +48,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "Final {{ $labels.direction }} are waiting for longer than 30 s."
+          summary: "Route {{ $labels.route }}: Final {{ $labels.direction }} are waiting for longer than 30 s."
           runbook: docs/runbooks/alerts.md#transferslate
       - alert: FeedDown
         expr: >-
@@ -49,14 +57,14 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.signer }} gives no usable {{ $labels.direction }}."
+          summary: "Route {{ $labels.route }}: {{ $labels.signer }} gives no usable {{ $labels.direction }}."
           runbook: docs/runbooks/alerts.md#feeddown
       - alert: QuorumAtRisk
         expr: count without (alertname, alertstate, severity, signer) (ALERTS{alertname="FeedDown"}) >= 2
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Two or more signers give no {{ $labels.direction }}."
+          summary: "Route {{ $labels.route }}: Two or more signers give no {{ $labels.direction }}."
           runbook: docs/runbooks/alerts.md#quorumatrisk
       - alert: CoordinatorLowOnCoin
         # A key that has run dry spends nothing, so the trend alone would call it healthy.
@@ -64,7 +72,7 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is out of coin for {{ $labels.direction }}, or will be in a day."
+          summary: "Route {{ $labels.route }}: {{ $labels.instance }} is out of coin for {{ $labels.direction }}, or will be in a day."
           runbook: docs/runbooks/alerts.md#coordinatorlowoncoin
       - alert: BatchesReverting
         expr: >-
@@ -73,7 +81,7 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "Over a fifth of the gas for {{ $labels.direction }} is wasted."
+          summary: "Route {{ $labels.route }}: Over a fifth of the gas for {{ $labels.direction }} is wasted."
           runbook: docs/runbooks/alerts.md#batchesreverting
 
   - name: monitor
@@ -82,95 +90,95 @@ groups:
         expr: trestle_monitor_alert{alert="incident"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The monitor has found the bridge unsound on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The monitor has found the bridge unsound on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#incident
       - alert: PauseNotLanding
         expr: trestle_monitor_alert{alert="not_paused"} == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.ledger }} has to be paused, and is not."
+          summary: "Route {{ $labels.route }}: The end on its {{ $labels.ledger }} side has to be paused, and is not."
           runbook: docs/runbooks/alerts.md#pausenotlanding
       - alert: BridgePaused
         expr: trestle_monitor_paused == 1
         labels: { severity: ticket }
         annotations:
-          summary: "The bridge is paused on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The bridge is paused on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#bridgepaused
       - alert: LaneUnrepaired
         expr: trestle_monitor_alert{alert="unrepaired"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The Escrow has booked less than is due, so the bridge cannot be resumed."
+          summary: "Route {{ $labels.route }}: The Escrow has booked less than is due, so the bridge cannot be resumed."
           runbook: docs/runbooks/alerts.md#laneunrepaired
       - alert: MonitorBlind
         expr: trestle_monitor_alert{alert="blind"} == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The monitor cannot check {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The monitor cannot check its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#monitorblind
       - alert: SuspiciousDelivery
         expr: trestle_monitor_alert{alert="suspicious"} == 1
         labels: { severity: page }
         annotations:
-          summary: "A delivery on {{ $labels.ledger }} looks early, but that is not proof."
+          summary: "Route {{ $labels.route }}: A delivery on its {{ $labels.ledger }} side looks early, but that is not proof."
           runbook: docs/runbooks/alerts.md#suspiciousdelivery
       - alert: MonitorFallingBehind
         expr: trestle_monitor_alert{alert="falling_behind"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "The monitor is not keeping up with {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The monitor is not keeping up with its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#monitorfallingbehind
       - alert: MonitorCannotPause
         expr: trestle_monitor_alert{alert=~"not_authorized|cannot_sign"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The key of the monitor cannot pause {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The key of the monitor cannot pause its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#monitorcannotpause
       - alert: ChangeScheduled
         expr: trestle_monitor_alert{alert="change_scheduled"} == 1
         labels: { severity: page }
         annotations:
-          summary: "A privileged change is scheduled on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: A privileged change is scheduled on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#changescheduled
       - alert: AdminNominated
         expr: trestle_monitor_alert{alert="admin_nominated"} == 1
         labels: { severity: page }
         annotations:
-          summary: "A new admin has been nominated on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: A new admin has been nominated on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#adminnominated
       - alert: ReplacementProposed
         expr: trestle_monitor_alert{alert="replacement_proposed"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The admin or the guardian is being replaced on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The admin or the guardian is being replaced on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#replacementproposed
       - alert: BridgeMoving
         expr: trestle_monitor_alert{alert="moving"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The bridge has moved on {{ $labels.ledger }}, and the monitor lacks its new deployment file."
+          summary: "Route {{ $labels.route }}: The bridge has moved on its {{ $labels.ledger }} side, and the monitor lacks its new deployment file."
           runbook: docs/runbooks/alerts.md#bridgemoving
       - alert: MonitorLowOnCoin
         expr: trestle_monitor_alert{alert="fee_balance_low"} == 1
         labels: { severity: page }
         annotations:
-          summary: "The monitor may be outbid on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The monitor may be outbid on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#monitorlowoncoin
       - alert: MonitorClockBehind
         expr: trestle_monitor_alert{alert="clock_behind"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "The clock of {{ $labels.instance }} is behind {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The clock of {{ $labels.instance }} is behind its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#monitorclockbehind
       - alert: CapNearlySpent
         expr: trestle_monitor_alert{alert="cap_nearly_spent"} == 1
         labels: { severity: ticket }
         annotations:
-          summary: "Less than a fifth of the daily cap is left on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: Less than a fifth of the daily cap is left on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#capnearlyspent
 
   - name: api
@@ -179,26 +187,26 @@ groups:
       # nodes that lag. So a stall is what one replica's blocks prove, or what no replica has seen end.
       - alert: BridgeStalled
         expr: >-
-          max by (direction) (trestle_api_health{health="stalled"}) == 1
-          or min by (direction) (trestle_api_unexplained_waiting_seconds) > 60
+          max by (route, direction) (trestle_api_health{health="stalled"}) == 1
+          or min by (route, direction) (trestle_api_unexplained_waiting_seconds) > 60
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Final {{ $labels.direction }} have waited over 60 s, and no cap explains it; /v1/status says why."
+          summary: "Route {{ $labels.route }}: Final {{ $labels.direction }} have waited over 60 s, and no cap explains it; /v1/status says why."
           runbook: docs/runbooks/alerts.md#bridgestalled
       - alert: LedgerSilent
-        expr: min by (ledger) (trestle_api_behind) == 1
+        expr: min by (route, ledger) (trestle_api_behind) == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "No API replica has a recent block of {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: No API replica has a recent block of its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#ledgersilent
       - alert: BridgeDegraded
-        expr: min by (direction) (trestle_api_health{health="degraded"}) == 1
+        expr: min by (route, direction) (trestle_api_health{health="degraded"}) == 1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "Every API replica calls {{ $labels.direction }} degraded; /v1/status says why."
+          summary: "Route {{ $labels.route }}: Every API replica calls {{ $labels.direction }} degraded; /v1/status says why."
           runbook: docs/runbooks/alerts.md#bridgedegraded
       - alert: APIErrors
         expr: >-
@@ -207,57 +215,57 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} fails over 5% of requests."
+          summary: "Route {{ $labels.route }}: {{ $labels.instance }} fails over 5% of requests."
           runbook: docs/runbooks/alerts.md#apierrors
       - alert: WebhookFailing
         expr: trestle_api_webhook_failures > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The receiver {{ $labels.webhook }} takes no events."
+          summary: "Route {{ $labels.route }}: The receiver {{ $labels.webhook }} takes no events."
           runbook: docs/runbooks/alerts.md#webhookfailing
       - alert: WebhookBehind
         expr: trestle_api_webhook_lag_seconds > 300
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The receiver {{ $labels.webhook }} is over five minutes behind {{ $labels.instance }}."
+          summary: "Route {{ $labels.route }}: The receiver {{ $labels.webhook }} is over five minutes behind {{ $labels.instance }}."
           runbook: docs/runbooks/alerts.md#webhookbehind
 
   - name: gateway
     rules:
       - alert: GatewayNeedsRecovery
-        expr: max(trestle_gateway_needs_recovery) == 1
+        expr: max by (route) (trestle_gateway_needs_recovery) == 1
         labels: { severity: page }
         annotations:
-          summary: "The gateway's database lacks batches that a ledger has run, so it takes and sends nothing."
+          summary: "Route {{ $labels.route }}: The gateway's database lacks batches that a ledger has run, so it takes and sends nothing."
           runbook: docs/runbooks/alerts.md#gatewayneedsrecovery
       - alert: GatewayHasNoLeader
-        expr: max(trestle_gateway_leader) == 0
+        expr: max by (route) (trestle_gateway_leader) == 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "No replica of the gateway holds the lease, so no payment is sent."
+          summary: "Route {{ $labels.route }}: No replica of the gateway holds the lease, so no payment is sent."
           runbook: docs/runbooks/alerts.md#gatewayhasnoleader
       - alert: GatewayQueueStuck
         expr: max by (route, queue) (trestle_gateway_oldest_queued_seconds) > 60
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The gateway's queue of {{ $labels.queue }} has waited over a minute; /v1/account says why."
+          summary: "Route {{ $labels.route }}: The gateway's queue of {{ $labels.queue }} has waited over a minute; /v1/account says why."
           runbook: docs/runbooks/alerts.md#gatewayqueuestuck
       - alert: GatewayCannotSend
-        expr: max by (ledger) (trestle_gateway_treasury_stalled) == 1
+        expr: max by (route, ledger) (trestle_gateway_treasury_stalled) == 1
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "The gateway cannot send the treasury's batches on {{ $labels.ledger }}."
+          summary: "Route {{ $labels.route }}: The gateway cannot send the treasury's batches on its {{ $labels.ledger }} side."
           runbook: docs/runbooks/alerts.md#gatewaycannotsend
       - alert: GatewayPaymentsInDoubt
-        expr: max(trestle_gateway_payments_in_doubt) > 0
+        expr: max by (route) (trestle_gateway_payments_in_doubt) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} of the gateway's payments are in doubt, and wait for an operator."
+          summary: "Route {{ $labels.route }}: {{ $value }} of the gateway's payments are in doubt, and wait for an operator."
           runbook: docs/runbooks/alerts.md#gatewaypaymentsindoubt
       - alert: GatewayPaymentsWaiting
         expr: >-
@@ -266,21 +274,21 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The gateway has {{ $labels.queue }} to send, and none has reached a block for ten minutes."
+          summary: "Route {{ $labels.route }}: The gateway has {{ $labels.queue }} to send, and none has reached a block for ten minutes."
           runbook: docs/runbooks/alerts.md#gatewaypaymentswaiting
       - alert: GatewayFloatLow
         expr: trestle_gateway_balance_dollars{account="treasury",ledger="brindle"} < ignoring (account, ledger) trestle_gateway_float_dollars / 4
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "Under a quarter of the float for instant payments is left."
+          summary: "Route {{ $labels.route }}: Under a quarter of the float for instant payments is left."
           runbook: docs/runbooks/alerts.md#gatewayfloatlow
       - alert: GatewayLowOnCoin
         expr: predict_linear(trestle_gateway_coin_wei[1h], 24 * 3600) <= 0 or trestle_gateway_coin_wei < 1e16
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "The gateway's {{ $labels.account }} is out of coin on {{ $labels.ledger }}, or will be in a day."
+          summary: "Route {{ $labels.route }}: The gateway's {{ $labels.account }} is out of coin on its {{ $labels.ledger }} side, or will be in a day."
           runbook: docs/runbooks/alerts.md#gatewaylowoncoin
       - alert: GatewayWebhookBehind
         expr: max by (webhook) (trestle_gateway_webhook_lag_seconds or trestle_gateway_unlisted_webhook_lag_seconds) > 300

@@ -39,6 +39,7 @@ tests:
       - { series: 'up{job="trestle",instance="a"}', values: "0x10" }
       - { series: 'up{job="other",instance="z"}', values: "0x10" }
       - { series: 'trestle_ready{instance="b"}', values: "0x10" }
+      - { series: 'trestle_route_ready{instance="b",route="cedar"}', values: "0x10" }
       - { series: 'process_start_time_seconds{job="trestle",instance="c"}', values: "0+30x10" }
     promql_expr_test:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
@@ -47,6 +48,45 @@ tests:
           - { labels: '{alertname="ServiceDown"}', value: 1 }
           - { labels: '{alertname="ServiceNotReady"}', value: 1 }
           - { labels: '{alertname="ServiceRestarting"}', value: 1 }
+
+  - name: one route is broken, and only its alerts fire
+    interval: 30s
+    input_series:
+      - { series: trestle_ready, values: "1x30" }
+      - { series: 'trestle_route_ready{route="base"}', values: "1x30" }
+      - { series: 'trestle_route_ready{route="cedar"}', values: "0x30" }
+      - { series: 'trestle_api_behind{route="base",ledger="brindle"}', values: "0x30" }
+      - { series: 'trestle_api_behind{route="cedar",ledger="brindle"}', values: "1x30" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{route="base",direction="deposits"}', values: "0x30" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{route="cedar",direction="deposits"}', values: "90x30" }
+      - { series: 'trestle_api_health{route="base",health="degraded"}', values: "0x30" }
+      - { series: 'trestle_api_health{route="cedar",health="degraded"}', values: "1x30" }
+      - { series: 'trestle_gateway_leader{route="base"}', values: "1x30" }
+      - { series: 'trestle_gateway_leader{route="cedar"}', values: "0x30" }
+      - { series: 'trestle_gateway_needs_recovery{route="base"}', values: "0x30" }
+      - { series: 'trestle_gateway_needs_recovery{route="cedar"}', values: "1x30" }
+      - { series: 'trestle_gateway_payments_in_doubt{route="base"}', values: "0x30" }
+      - { series: 'trestle_gateway_payments_in_doubt{route="cedar"}', values: "1x30" }
+      - { series: 'trestle_gateway_treasury_stalled{route="base"}', values: "0x30" }
+      - { series: 'trestle_gateway_treasury_stalled{route="cedar"}', values: "1x30" }
+      - { series: 'trestle_coordinator_signer_replies_total{route="base",signer="a",result="failed"}', values: "0+15x30" }
+      - { series: 'trestle_coordinator_signer_replies_total{route="base",signer="b",result="accepted"}', values: "0+15x30" }
+      - { series: 'trestle_coordinator_signer_replies_total{route="cedar",signer="a",result="accepted"}', values: "0+15x30" }
+      - { series: 'trestle_coordinator_signer_replies_total{route="cedar",signer="b",result="failed"}', values: "0+15x30" }
+    promql_expr_test:
+      - expr: count by (alertname, route) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="FeedDown",route="base"}', value: 1 }
+          - { labels: '{alertname="FeedDown",route="cedar"}', value: 1 }
+          - { labels: '{alertname="RouteNotReady",route="cedar"}', value: 1 }
+          - { labels: '{alertname="LedgerSilent",route="cedar"}', value: 1 }
+          - { labels: '{alertname="BridgeStalled",route="cedar"}', value: 1 }
+          - { labels: '{alertname="BridgeDegraded",route="cedar"}', value: 1 }
+          - { labels: '{alertname="GatewayHasNoLeader",route="cedar"}', value: 1 }
+          - { labels: '{alertname="GatewayNeedsRecovery",route="cedar"}', value: 1 }
+          - { labels: '{alertname="GatewayPaymentsInDoubt",route="cedar"}', value: 1 }
+          - { labels: '{alertname="GatewayCannotSend",route="cedar"}', value: 1 }
 
   - name: one feed dies, then another lies, and deliveries fall a minute behind
     interval: 30s
@@ -161,7 +201,7 @@ tests:
     interval: 30s
     input_series:
       - { series: trestle_signer_halted, values: "1x4" }
-      - { series: 'trestle_monitor_alert{alert="incident",ledger="brindle"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="incident",ledger="brindle",route="cedar"}', values: "1x4" }
       - { series: 'trestle_monitor_alert{alert="not_paused"}', values: "1x4" }
       - { series: trestle_monitor_paused, values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="unrepaired"}', values: "0 1x3" }
@@ -180,9 +220,9 @@ tests:
       - alertname: Incident
         eval_time: 0s
         exp_alerts:
-          - exp_labels: { severity: page, alert: incident, ledger: brindle }
+          - exp_labels: { severity: page, alert: incident, ledger: brindle, route: cedar }
             exp_annotations:
-              summary: The monitor has found the bridge unsound on brindle.
+              summary: "Route cedar: The monitor has found the bridge unsound on its brindle side."
               runbook: docs/runbooks/alerts.md#incident
     promql_expr_test:
       - expr: *firing
