@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,78 +17,135 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+// auditFlags say what to audit, and how.
+type auditFlags struct {
+	where             bridgeFlags
+	ashgrove, brindle blockRange
+	asJSON, full      bool
+	progressFile      string
+}
+
 func auditCommand() *cobra.Command {
-	var (
-		where             bridgeFlags
-		ashgrove, brindle blockRange
-		asJSON, full      bool
-		replay            audit.Replay
-	)
+	var f auditFlags
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Verify from the ledgers alone that every transfer is accounted for and every token backed",
-		Long: "Verify P1 to P3 from the two ledgers alone. No key and no bridge service is needed.\n" +
-			"It exits 0 only if the bridge is sound, and otherwise names each bad transfer.\n" +
+		Long: "Verify P1 to P3 from the ledgers alone, for every route or for the one that --route names. No key and no bridge service is needed.\n" +
+			"It exits 0 only if all of them are sound, and otherwise names each bad transfer.\n" +
 			"It works from the present state and a few lookups, at any age. --full also replays every log since the deployment.",
-		Example: "  trestle audit --deployment deployment.toml --ashgrove http://a:8545 --brindle http://b:8545",
-		Args:    cobra.NoArgs,
+		Example: "  trestle audit --config client.toml\n" +
+			"  trestle audit --deployment deployment.toml --ashgrove http://a:8545 --brindle http://b:8545",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if (ashgrove.to == nil) != (brindle.to == nil) {
-				return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
-			}
-			if ashgrove.to != nil && (*ashgrove.to < where.minBlock[protocol.Ashgrove] || *brindle.to < where.minBlock[protocol.Brindle]) {
-				return usageError(fmt.Errorf("a range ends before --min-block %s", where.minBlock))
-			}
-			if replay.File != "" && !full {
-				return usageError(errors.New("--progress-file goes with --full"))
-			}
-			bridge, err := where.open(command.Context())
-			if err != nil {
+			if err := f.check(); err != nil {
 				return err
 			}
-			read, readNewest := audit.Read, audit.ReadNewest
-			if full {
-				read, readNewest, replay.OnProgress = replay.Read, replay.ReadNewest, progressBar(command.ErrOrStderr())
+			routes, unlisted, err := f.where.openAll(command.Context())
+			switch {
+			case err != nil:
+				return err
+			case len(routes) == 1 && len(unlisted) == 0:
+				return f.auditOne(command, routes[0])
+			case f.brindle != blockRange{} || f.where.minBlock[protocol.Brindle] > 0:
+				return usageError(errors.New("a destination's block numbers mean nothing on the others: name it with --route"))
 			}
-			var snapshot *audit.Snapshot
-			if ashgrove.to == nil {
-				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
-			} else {
-				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
-			}
-			if err == nil {
-				err = snapshot.ConfirmFaults(command.Context(), bridge.Freshness())
-			}
-			if err != nil {
-				return fmt.Errorf("no verdict: %w", err)
-			}
-			report := audit.Judge(snapshot, ashgrove.from, brindle.from)
-			if asJSON {
-				encoder := json.NewEncoder(command.OutOrStdout())
-				encoder.SetIndent("", "  ")
-				err = encoder.Encode(report)
-			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), report)
-			}
-			if err == nil && !report.Sound {
-				err = fmt.Errorf("the bridge is unsound: %d faults", len(report.Faults))
-			} else if err == nil && report.Waiting {
-				err = errors.New("no verdict on the backing: version 1 has yet to hand over")
-			}
-			return err
+			return f.auditAll(command, routes)
 		},
 	}
-	where.register(command.Flags())
-	command.Flags().Var(&ashgrove, "ashgrove-blocks", "the blocks to audit; either end may be left out (default: all)")
-	command.Flags().Var(&brindle, "brindle-blocks", "the same for the Minter's chain")
-	command.Flags().BoolVar(&full, "full", false, "also replay every log since the deployment")
-	command.Flags().StringVar(&replay.File, "progress-file", "", "keep the progress of --full in this file, and go on from it")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	f.where.register(command.Flags())
+	command.Flags().Lookup("route").Usage = "the `name` of the one route to audit (default all)"
+	command.Flags().Var(&f.ashgrove, "ashgrove-blocks", "the blocks to audit; either end may be left out (default: all)")
+	command.Flags().Var(&f.brindle, "brindle-blocks", "the same for the Minter's chain")
+	command.Flags().BoolVar(&f.full, "full", false, "also replay every log since the deployment")
+	command.Flags().StringVar(&f.progressFile, "progress-file", "", "keep the progress of --full in this file, and go on from it; each further route's is in FILE.NAME")
+	command.Flags().BoolVar(&f.asJSON, "json", false, "print the report as JSON")
 	return command
 }
 
+func (f *auditFlags) check() error {
+	switch least := f.where.minBlock; {
+	case (f.ashgrove.to == nil) != (f.brindle.to == nil):
+		return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
+	case f.ashgrove.to != nil && (*f.ashgrove.to < least[protocol.Ashgrove] || *f.brindle.to < least[protocol.Brindle]):
+		return usageError(fmt.Errorf("a range ends before --min-block %s", least))
+	case f.progressFile != "" && !f.full:
+		return usageError(errors.New("--progress-file goes with --full"))
+	}
+	return nil
+}
+
+func (f *auditFlags) auditOne(command *cobra.Command, route routeBridge) error {
+	result := f.audit(command.Context(), route, command.ErrOrStderr())
+	if result.Report != nil {
+		if err := f.print(command.OutOrStdout(), result.Report); err != nil {
+			return err
+		}
+	}
+	if result.Verdict != audit.Sound {
+		return errors.New(result.Reason)
+	}
+	return nil
+}
+
+// auditAll audits the routes side by side, and prints each as it ends, so that a slow one hides no other.
+func (f *auditFlags) auditAll(command *cobra.Command, routes []routeBridge) error {
+	network := f.where.network
+	done := make(chan audit.RouteReport, len(network))
+	for _, route := range network {
+		if i := slices.IndexFunc(routes, func(r routeBridge) bool { return r.Name == route.Name }); i >= 0 {
+			go func() { done <- f.audit(command.Context(), routes[i], command.ErrOrStderr()) }()
+		} else {
+			done <- audit.Conclude(route, nil, fmt.Errorf("no node is listed: give --config a file with a table [route.%s]", route.Name))
+		}
+	}
+	results := make([]audit.RouteReport, len(network))
+	for range network {
+		result := <-done
+		if results[slices.Index(network.Names(), result.Route)] = result; !f.asJSON {
+			fmt.Fprintln(command.OutOrStdout(), result)
+		}
+	}
+	report := audit.Combine(results)
+	return cmp.Or(f.print(command.OutOrStdout(), report), report.Err())
+}
+
+func (f *auditFlags) audit(ctx context.Context, route routeBridge, progress io.Writer) audit.RouteReport {
+	read, readNewest := audit.Read, audit.ReadNewest
+	if f.full {
+		replay := audit.Replay{File: f.progressFile, OnProgress: progressBar(progress, route.Route)}
+		if replay.File != "" && !route.IsFirst {
+			replay.File += "." + route.Name
+		}
+		read, readNewest = replay.Read, replay.ReadNewest
+	}
+	var snapshot *audit.Snapshot
+	var err error
+	if contracts := route.contracts.ForAudit(); f.ashgrove.to == nil {
+		snapshot, err = readNewest(ctx, contracts, route.contracts.Freshness())
+	} else {
+		snapshot, err = read(ctx, contracts, audit.Heights{f.ashgrove.to, f.brindle.to})
+	}
+	if err == nil {
+		err = snapshot.ConfirmFaults(ctx, route.contracts.Freshness())
+	}
+	if err != nil {
+		return audit.Conclude(route.Route, nil, err)
+	}
+	return audit.Conclude(route.Route, audit.Judge(snapshot, f.ashgrove.from, f.brindle.from), nil)
+}
+
+func (f *auditFlags) print(out io.Writer, report fmt.Stringer) error {
+	if f.asJSON {
+		encoder := json.NewEncoder(out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(report)
+	}
+	_, err := fmt.Fprint(out, report)
+	return err
+}
+
 // progressBar draws each ledger's replay. It draws once for each percent, so that a log file stays short.
-func progressBar(to io.Writer) func(side protocol.Side, done, total uint64) {
+func progressBar(to io.Writer, route protocol.Route) func(side protocol.Side, done, total uint64) {
 	const width = 40
 	drawn := [2]int{-1, -1}
 	return func(side protocol.Side, done, total uint64) {
@@ -94,7 +154,7 @@ func progressBar(to io.Writer) func(side protocol.Side, done, total uint64) {
 			return
 		}
 		drawn[side] = percent
-		fmt.Fprintf(to, "\r%-8s [%-*s] %3d%% of %d blocks", side, width, strings.Repeat("=", percent*width/100), percent, total)
+		fmt.Fprintf(to, "\r%-8s [%-*s] %3d%% of %d blocks (route %s)", route.Ledger(side), width, strings.Repeat("=", percent*width/100), percent, total, route.Name)
 		if done == total {
 			fmt.Fprintln(to)
 		}

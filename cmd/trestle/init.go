@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/plumbing/fsutil"
-	"trestle.example/trestle/protocol"
 )
 
 var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "gateway", "client"}
@@ -23,21 +22,32 @@ var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "gat
 //go:embed init.tmpl
 var initTemplates string
 
+// initFacts is what each role's template gets.
+type initFacts struct {
+	Deployment string
+	// Chains are the home ledger and the destinations that the file serves.
+	Chains []chainFacts
+	// OwnKeys are the routes that cannot use [key], if the role needs a key for each route.
+	OwnKeys []string
+	Feeds   []string
+	// HasOneDisk gives a gateway SQLite.
+	HasOneDisk bool
+}
+
+// UsesKey reports whether any route is left to use [key].
+func (f initFacts) UsesKey() bool { return len(f.OwnKeys) < len(f.Chains)-1 }
+
 func initCommand() *cobra.Command {
 	var path string
-	var chosen [2]string
-	var facts struct {
-		Chains [2]chainFacts
-		Feeds  []string
-		// HasOneDisk gives a gateway SQLite.
-		HasOneDisk bool
-	}
+	var ledgers initLedgers
+	var facts initFacts
 	command := &cobra.Command{
 		Use:   "init " + strings.Join(initRoles, "|"),
-		Short: "Write a role's configuration file, with comments, for any two chains",
-		Long: "Name each chain by a node's URL, by its chain ID, or as one of " + presetNames() + ". It never replaces a file.\n" +
-			"Fill in what is in CAPITALS, make the key with `trestle keys new`, and check a service's file with `trestle doctor`.",
+		Short: "Write a role's configuration file, with comments, for a network or for any two chains",
+		Long: "Give the network file, or name each chain by a node's URL, by its chain ID, or as one of " + presetNames() + ". It never replaces a file.\n" +
+			"Fill in what is in CAPITALS, make the keys with `trestle keys new`, and check a service's file with `trestle doctor`.",
 		Example: "  trestle init signer --ashgrove ws://127.0.0.1:8546 --brindle ws://127.0.0.1:9546\n" +
+			"  trestle init monitor --deployment network.toml --node ethereum=ws://127.0.0.1:8546 --node cedar=ws://127.0.0.1:9546\n" +
 			"  trestle init plan --ashgrove ethereum --brindle 8453",
 		ValidArgs: initRoles,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
@@ -45,18 +55,13 @@ func initCommand() *cobra.Command {
 			if facts.HasOneDisk && args[0] != "gateway" {
 				return usageError(errors.New("--one-disk is for a gateway"))
 			}
-			for _, side := range protocol.Sides {
-				chain, err := findChain(command.Context(), "--"+side.String(), strings.TrimSpace(chosen[side]))
-				if err != nil {
-					return err
-				}
-				chain.Side = side
-				facts.Chains[side] = chain
-			}
-			if id := facts.Chains[protocol.Ashgrove].ChainID; id == facts.Chains[protocol.Brindle].ChainID {
-				return usageError(fmt.Errorf("--ashgrove and --brindle are both chain %d", id))
+			if ledgers.deployment != "" && args[0] == "plan" {
+				return usageError(errors.New("a plan is for one new route: name its two chains with --ashgrove and --brindle"))
 			}
 			file := cmp.Or(path, args[0]+".toml")
+			if err := ledgers.describe(command.Context(), file, &facts); err != nil {
+				return err
+			}
 			if err := writeTemplate(file, args[0], facts); err != nil {
 				return err
 			}
@@ -68,8 +73,7 @@ func initCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&path, "config", "", "the `file` to write (default ROLE.toml)")
-	command.Flags().StringVar(&chosen[protocol.Ashgrove], "ashgrove", "", "the `chain` where dollars are locked")
-	command.Flags().StringVar(&chosen[protocol.Brindle], "brindle", "", "the `chain` where they are minted")
+	ledgers.register(command.Flags())
 	command.Flags().StringSliceVar(&facts.Feeds, "feeds", nil, "the `URLs` of the signers' feeds, with commas, for a role that reads them")
 	command.Flags().BoolVar(&facts.HasOneDisk, "one-disk", false, "keep a gateway's payments in SQLite, where a restore loses the last ones, and not in replicated PostgreSQL")
 	command.AddCommand(composeCommand())
@@ -92,6 +96,7 @@ func writeTemplate(file, name string, facts any) error {
 	functions := template.FuncMap{
 		"quote": strconv.Quote,
 		"trim":  strings.TrimSpace,
+		"list":  func(items ...any) []any { return items },
 		// Compose would take a lone dollar sign for the start of a variable.
 		"literal": func(text string) string { return strconv.Quote(strings.ReplaceAll(text, "$", "$$")) },
 	}

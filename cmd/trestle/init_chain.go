@@ -17,15 +17,22 @@ import (
 
 // chainFacts is what `trestle init` knows of a chain. Its durations are written as the files take them.
 type chainFacts struct {
-	Side           protocol.Side
+	Side protocol.Side
+	// Table is the chain's key in the file, and Ledger is its name in the network.
+	Table, Ledger  string
 	ChainID        uint64
-	URL            string // empty unless a node was named
-	Name, Explorer string // empty unless it has a preset
+	URLs           []string // empty unless a node was named
+	Name, Explorer string   // empty unless it has a preset
 	USDC           string
 	// WaitsForTag says that the finalized tag, and no count of blocks, makes a block final.
 	WaitsForTag                   bool
 	MinBlockTime, MinFinalityTime string
 	Skew, MaxHeadAge              string
+}
+
+// Blank stands for the URL of the chain's node, until the operator fills it in.
+func (c chainFacts) Blank() string {
+	return strings.ToUpper(strings.ReplaceAll(c.Ledger, "-", "_")) + "_NODE_URL"
 }
 
 var presets = map[string]chainFacts{
@@ -61,7 +68,7 @@ func findChain(ctx context.Context, flag, given string) (chainFacts, error) {
 		return chainFacts{}, fmt.Errorf("%s: %w; without a node, give the chain's ID", flag, err)
 	}
 	chain := chainByID(uint64(id))
-	chain.URL = given
+	chain.URLs = []string{given}
 	return chain, nil
 }
 

@@ -113,6 +113,16 @@ func TestAMonitorThatStartsWithOneLedgerFrozenPausesOnlyTheRouteThatCounterfeits
 			return err
 		})
 	}
+
+	client := filepath.Join(t.TempDir(), "client.toml")
+	args := []string{"init", "client", "--config", client, "--deployment", n.NetworkFile(), "--feeds", "http://127.0.0.1:1", "--node", "ashgrove=" + w.url(protocol.Ashgrove)}
+	for _, route := range n.Routes() {
+		args = append(args, "--node", route.Route().Name+"="+route.Validators(protocol.Brindle)[0].URL())
+	}
+	w.trestle(args...).Expect(0)
+	all := w.trestle("audit", "--config", client)
+	w.trestle("audit", "--config", client, "--route", "dunmore").Expect(0, "\ndunmore    block", "Sound: P1")
+	all.Expect(1, "== brindle\nno verdict: brindle: ", "P3 cedar block", "\ndunmore  sound ", "2 of 3 routes", "brindle is unknown, cedar is unsound\n")
 }
 
 // The program itself: it starts over a damaged disk, lets a gift pass, and meets a thief with a pause that survives

@@ -16,6 +16,9 @@ import (
 
 // Report is an audit's result.
 type Report struct {
+	// Route is set by Conclude.
+	Route string `json:"route,omitempty"`
+	route protocol.Route
 	// Sound means that Faults is empty.
 	Sound bool `json:"sound"`
 	// AsOf names the blocks of which the report is true.
@@ -121,6 +124,7 @@ func (t Transfer) String() string {
 func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 	j := judge{from: [2]uint64{ashgroveFrom, brindleFrom}, snapshot: s, reconciled: s.Reconciliation}
 	j.Report = Report{
+		route:    protocol.OnlyRoute(s.contracts.Deployment()),
 		AsOf:     transfer.NewAsOf(s.block(protocol.Ashgrove), s.block(protocol.Brindle)),
 		Full:     s.Ledgers[protocol.Ashgrove].Replayed != nil,
 		Ashgrove: s.scope(protocol.Ashgrove, ashgroveFrom), Brindle: s.scope(protocol.Brindle, brindleFrom),

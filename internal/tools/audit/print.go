@@ -44,17 +44,17 @@ func (r *Report) String() string {
 		line("Doubts (%d):\n  %s\n", len(r.Doubts), strings.Join(r.Doubts, "\n  "))
 	}
 
-	line("ashgrove   %s", r.Ashgrove)
-	line("brindle    %s", r.Brindle)
+	line("%-10s %s", r.route.Home, r.Ashgrove)
+	line("%-10s %s", r.route.Name, r.Brindle)
 	line("supply     %s", r.Supply)
-	line("in flight  %s (%s to brindle, %s to ashgrove)", r.InFlight.total(), r.InFlight.Deposits, r.InFlight.Payouts)
+	line("in flight  %s (%s to %s, %s to %s)", r.InFlight.total(), r.InFlight.Deposits, r.route.Name, r.InFlight.Payouts, r.route.Home)
 	line("backing    %s", r.Backing)
 	line("owed       %s (held by the Escrow, and not backing)", r.Owed)
 	if r.Ratio != nil {
 		line("ratio      every claim is paid %s / %s of its face value", r.Ratio.Assets, r.Ratio.Claims)
 	}
 	if r.Ashgrove.Unproved > 0 {
-		line("history    cannot tell if every past loss is listed: ashgrove's nodes have no state for %d blocks, as archive nodes would", r.Ashgrove.Unproved)
+		line("history    cannot tell if every past loss is listed: %s's nodes have no state for %d blocks, as archive nodes would", r.route.Home, r.Ashgrove.Unproved)
 	}
 	switch {
 	case !r.Sound:

@@ -86,12 +86,12 @@ func Monitor(ctx context.Context, path string) Report {
 // API examines an API replica's configuration file.
 func API(ctx context.Context, path string) Report {
 	config, err := api.LoadConfig(path)
-	reading := func(l api.NodeConfig) ledgerSettings {
-		return ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew, readsOldBlocks: true}
+	reading := func(l api.NodeConfig) routeSettings {
+		return routeSettings{ledgerSettings: ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew, readsOldBlocks: true}}
 	}
 	report := target{
 		deployment: config.Deployment, dataDir: config.DataDir,
-		home: reading(config.Ashgrove), brindle: routeSettings{ledgerSettings: reading(config.Brindle)},
+		home: reading(config.Ashgrove).ledgerSettings, brindle: reading(config.Brindle), routes: settingsOf(config.Routes, reading),
 		public: &listener{config.Listen, config.TLS}, ops: config.Ops,
 		feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
