@@ -174,9 +174,10 @@ func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]pri
 	var table protocol.Table
 	var rows []*big.Int // Each is a recipient, with what is due to it in the low bits.
 	for _, entry := range entries {
-		row := int(table.Row(entry.Recipient))
+		payee := a.payee(entry)
+		row := int(table.Row(payee))
 		if row == len(rows) {
-			rows = append(rows, new(big.Int).SetBytes(common.RightPadBytes(entry.Recipient[:], common.HashLength)))
+			rows = append(rows, new(big.Int).SetBytes(common.RightPadBytes(payee[:], common.HashLength)))
 		}
 		rows[row].Add(rows[row], new(big.Int).SetUint64(uint64(entry.Amount)))
 	}
@@ -193,11 +194,19 @@ func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]pri
 	}
 	prices := slices.Repeat([]price{{isAppraised: true}}, len(entries))
 	for i, entry := range entries {
-		row := int(table.Row(entry.Recipient))
+		row := int(table.Row(a.payee(entry)))
 		refused, place := refusals[row/pieceSize], row%pieceSize
 		prices[i].isRefused = place < len(refused) && refused[place].Sign() != 0
 	}
 	return prices, nil
+}
+
+// payee is whom the Escrow pays for an entry.
+func (a appraiser) payee(entry protocol.Entry) common.Address {
+	if entry.Kind == protocol.OnwardBurn {
+		return a.Forwarder
+	}
+	return entry.Recipient
 }
 
 // isAppraised reports whether no appraisal could make room in a batch.

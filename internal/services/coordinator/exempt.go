@@ -37,7 +37,7 @@ func (w *window) need(number, time, latestDeadline uint64) need {
 		return need{}
 	case entry.isExpiredAt(time, latestDeadline):
 		return need{burst: entry.Amount}
-	case len(w.refused) > 0 && w.refused[entry.Recipient]:
+	case len(w.refused) > 0 && w.refused[entry.Recipient] && entry.Kind != protocol.FastDeposit: // A filler may be minted that one.
 		return need{daily: entry.Amount, burst: entry.Amount}
 	default:
 		return need{entry.Amount, entry.Amount, entry.Amount}

@@ -86,7 +86,11 @@ func (m *gasModel) observe(b batch, needed uint64, now time.Time) {
 }
 
 func (r *Relayer) configuredLimits() limits {
-	return limitsOf(r.options.Route.Direction.Destination(), r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
+	l := limitsOf(r.options.Route.Direction.Destination(), r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
+	if r.head.IsAmsterdam {
+		l.newSlotGas = amsterdamSlotGas
+	}
+	return l
 }
 
 // nextBatch returns the next batch and its gas limit, or nil if there is none.

@@ -34,6 +34,7 @@ type realInbox struct {
 	node    *evmtest.Node
 	relayer *Relayer
 	sent    []*types.Transaction
+	vet     func(*types.Transaction) // if set, sees each batch just before it runs
 }
 
 // mempool adds what a relayer needs to an evmtest node.
@@ -76,6 +77,9 @@ func (w *realInbox) deliverDespite(isExpected func(error) bool) bool {
 	}
 	sent := w.sent
 	for _, tx := range sent {
+		if w.vet != nil {
+			w.vet(tx)
+		}
 		if err := w.node.Mine(evmtest.Tx{From: evmtest.Key(99).Address(), To: *tx.To(), Data: tx.Data(), Gas: tx.Gas()}); err != nil {
 			w.Fatalf("the inbox refused the call %.4x after %v: %v", tx.Data(), w.relayer.cursors(), err)
 		}

@@ -24,6 +24,14 @@ const (
 	foldReleaseGas, admitReleaseGas = 380, 50
 	skipGas                         = 15_000 // to queue a refund
 	parkGas                         = 20_000 // to try one payout by itself, and record the debt
+
+	// A lot is listed even if its entries are only carried. Each piece of it that is consumed looks for a fill, and may repay it.
+	listLotGas, takeFillGas = 1_500, 16_000
+	// The Forwarder is paid once, and logs each onward burn. It records each piece of a segment as a parcel.
+	forwarderGas, holdGas, parcelGas = 20_000, 650, 34_000
+	// amsterdamSlotGas is what that fork adds to the price of a new storage slot. Anyone can make every entry a parcel, so it
+	// must not be left for gasModel to learn as the price of an entry.
+	amsterdamSlotGas = 100_000
 )
 
 // expiryMargin is how many seconds late a batch can be included, and still have the gas to refund what has expired by then.
@@ -36,6 +44,7 @@ type limits struct {
 	fixedBytes, fixedGas  uint64
 	gasPerEntry           uint64 // of a mint or a payout whose price is not known
 	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
+	newSlotGas            uint64
 	ignoresPrices         bool
 }
 
@@ -60,6 +69,9 @@ type load struct {
 	// last is each lane's last entry that is carried, and unspent what is left of the price of its present piece.
 	last    [protocol.Lanes]*heldEntry
 	unspent [protocol.Lanes]uint64
+	// settled is each lane's last entry that is consumed.
+	settled       [protocol.Lanes]*heldEntry
+	paysForwarder bool
 }
 
 func newLoad(limits limits, time uint64) *load {
@@ -83,7 +95,7 @@ func (l *load) add(lane int, entry *heldEntry, proof []heldEntry) bool {
 	}
 	newRows := l.carry(lane, proof)
 	l.consumed++
-	l.execution += l.settle(lane, entry)
+	l.execution += l.settle(lane, entry) + l.openPiece(lane, entry)
 
 	if l.fixedBytes+l.bytes > l.maxBytes || l.gas()+l.surcharge(l.consumed) > l.maxGas || len(l.rows) > protocol.MaxRows {
 		for _, recipient := range newRows {
@@ -92,34 +104,64 @@ func (l *load) add(lane int, entry *heldEntry, proof []heldEntry) bool {
 		*l = before
 		return false
 	}
-	if l.side == protocol.Ashgrove {
+	if l.hasRow(entry) {
 		l.rows[entry.Recipient] = true
 	}
 	return true
 }
 
+// hasRow reports whether an entry's recipient is in the Vault's table.
+func (l *load) hasRow(entry *heldEntry) bool {
+	return l.side == protocol.Ashgrove && entry.Kind != protocol.OnwardBurn
+}
+
 func (l *load) carry(lane int, entries []heldEntry) (newRows []common.Address) {
-	var itemSize, foldGas uint64 = protocol.PaymentSize, foldDepositGas
-	if l.side == protocol.Ashgrove {
-		itemSize, foldGas = protocol.ReleaseSize, foldReleaseGas
-	}
 	for i := range entries {
 		entry := &entries[i]
-		if last := l.last[lane]; last == nil || !entry.SameHeader(last.Entry) {
+		if last := l.last[lane]; last == nil || !entry.SharesSegment(last.Entry) {
 			l.bytes, l.execution = l.bytes+protocol.SegmentHeadSize, l.execution+segmentGas
+			if entry.Kind == protocol.FastDeposit {
+				l.bytes, l.execution = l.bytes+protocol.LotRowSize, l.execution+listLotGas
+			}
 		}
-		l.bytes, l.execution, l.last[lane] = l.bytes+itemSize, l.execution+foldGas, entry
-		if _, hasRow := l.rows[entry.Recipient]; !hasRow && l.side == protocol.Ashgrove {
-			l.bytes, l.execution = l.bytes+common.AddressLength, l.execution+rowGas
-			l.rows[entry.Recipient], newRows = false, append(newRows, entry.Recipient)
+		switch l.last[lane] = entry; {
+		case l.side == protocol.Brindle:
+			l.bytes, l.execution = l.bytes+protocol.PaymentSize, l.execution+foldDepositGas
+		case !l.hasRow(entry):
+			l.bytes, l.execution = l.bytes+protocol.OnwardSize, l.execution+foldReleaseGas
+		default:
+			l.bytes, l.execution = l.bytes+protocol.ReleaseSize, l.execution+foldReleaseGas
+			if _, isListed := l.rows[entry.Recipient]; !isListed {
+				l.bytes, l.execution = l.bytes+common.AddressLength, l.execution+rowGas
+				l.rows[entry.Recipient], newRows = false, append(newRows, entry.Recipient)
+			}
 		}
 	}
 	return newRows
 }
 
+// openPiece returns the gas that the inbox spends once on the part of a segment that lies in one chunk, if the entry is its first.
+func (l *load) openPiece(lane int, entry *heldEntry) (gas uint64) {
+	last := l.settled[lane]
+	switch l.settled[lane] = entry; {
+	case last != nil && !entry.opensChunk && entry.SharesSegment(last.Entry):
+	case entry.Kind == protocol.FastDeposit:
+		gas = takeFillGas
+	case entry.Kind == protocol.OnwardBurn:
+		if gas = parcelGas + l.newSlotGas; !l.paysForwarder {
+			gas, l.paysForwarder = gas+forwarderGas+l.gasPerEntry+l.newSlotGas, true
+		}
+	}
+	return gas
+}
+
 // settle returns the gas to carry out an entry.
 func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
 	switch {
+	case entry.Kind == protocol.OnwardBurn && entry.isRefused: // The token refuses the Forwarder, so its refund address is paid.
+		return l.gasPerEntry + parkGas
+	case entry.Kind == protocol.OnwardBurn:
+		return holdGas
 	case !entry.isAppraised || l.ignoresPrices:
 		return l.gasPerEntry
 	case l.side == protocol.Ashgrove:

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
 )
@@ -12,6 +14,18 @@ type Registry interface {
 	Counter(name, help string, by ...string) (add func(float64, ...string))
 }
 
+// NoMetrics is a Registry that keeps nothing.
+var NoMetrics Registry = noMetrics{}
+
+type noMetrics struct{}
+
+func (noMetrics) Gauge(string, string) func(float64)       { return func(float64) {} }
+func (noMetrics) GaugeFunc(string, string, func() float64) {}
+
+func (noMetrics) Counter(string, string, ...string) func(float64, ...string) {
+	return func(float64, ...string) {}
+}
+
 type metrics struct {
 	active, final, backlog, consumed, feeBalance func(float64)
 	batches, gas, replies                        func(float64, ...string)
@@ -20,27 +34,16 @@ type metrics struct {
 
 func newMetrics(registry Registry) *metrics {
 	const prefix = "trestle_coordinator_"
-	gauge := func(name, help string) func(float64) {
-		if registry == nil {
-			return func(float64) {}
-		}
-		return registry.Gauge(prefix+name, help)
-	}
-	counter := func(name, help string, by ...string) func(float64, ...string) {
-		if registry == nil {
-			return func(float64, ...string) {}
-		}
-		return registry.Counter(prefix+name, help, by...)
-	}
+	registry = cmp.Or(registry, NoMetrics)
 	return &metrics{
-		active:     gauge("active", "1 while sending, 0 while watching another coordinator."),
-		final:      gauge("final_entries", "Entries that are final on the source, signed or not."),
-		backlog:    gauge("backlog_entries", "Entries that have a quorum and are not yet consumed."),
-		consumed:   gauge("consumed_entries", "Entries that the destination has consumed, whoever delivered them."),
-		feeBalance: gauge("fee_balance", "The destination's coin left to pay for gas, in whole coins."),
-		batches:    counter("batches_total", "Our batches that were included.", "result"),
-		gas:        counter("gas_total", "Gas used by our batches. What reverted was wasted.", "result"),
-		replies:    counter("signer_replies_total", "Replies from each signer's feed.", "signer", "result"),
+		active:     registry.Gauge(prefix+"active", "1 while sending, 0 while watching another coordinator."),
+		final:      registry.Gauge(prefix+"final_entries", "Entries that are final on the source, signed or not."),
+		backlog:    registry.Gauge(prefix+"backlog_entries", "Entries that have a quorum and are not yet consumed."),
+		consumed:   registry.Gauge(prefix+"consumed_entries", "Entries that the destination has consumed, whoever delivered them."),
+		feeBalance: registry.Gauge(prefix+"fee_balance", "The destination's coin left to pay for gas, in whole coins."),
+		batches:    registry.Counter(prefix+"batches_total", "Our batches that were included.", "result"),
+		gas:        registry.Counter(prefix+"gas_total", "Gas used by our batches. What reverted was wasted.", "result"),
+		replies:    registry.Counter(prefix+"signer_replies_total", "Replies from each signer's feed.", "signer", "result"),
 	}
 }
 

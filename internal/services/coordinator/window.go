@@ -25,13 +25,15 @@ type window struct {
 
 type heldEntry struct {
 	protocol.Entry
-	hash  common.Hash // of the lane after this entry
-	block uint64      // of the source, that queued it
+	hash       common.Hash // of the lane after this entry
+	block      uint64      // of the source, that queued it
+	opensChunk bool
 	price
 }
 
 func (e *heldEntry) isExpiredAt(time, latestDeadline uint64) bool {
-	return e.Kind == protocol.Deposit && (time > e.Detail || e.Detail > latestDeadline)
+	deadline := e.Deadline()
+	return e.Kind.IsDeposit() && (time > deadline || deadline > latestDeadline)
 }
 
 func (w *window) end() uint64 { return w.cursor.Count + uint64(len(w.entries)) }
@@ -120,8 +122,8 @@ func (w *window) extend(runs []bridge.Run, through uint64) bool {
 		}
 		for end.Count < min(run.End.Count, through) {
 			entry := run.Entry(end.Count + 1)
-			end, w.latestDeadline = end.Extend(entry), max(w.latestDeadline, entry.Detail)
-			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash, block: run.Block})
+			end, w.latestDeadline = end.Extend(entry), max(w.latestDeadline, entry.Deadline())
+			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash, block: run.Block, opensChunk: end.Count%protocol.ChunkSize == 1})
 		}
 	}
 	return true

@@ -106,6 +106,7 @@ func (c *Chain) extend(branch []Block, timestamp uint64, txs []Tx) []Block {
 	parent := branch[len(branch)-1]
 	b := Block{Txs: txs, State: parent.State, Header: ethrpc.Header{
 		Number: parent.Number + 1, Hash: c.newHash(parent.Hash), Parent: parent.Hash, Time: timestamp, BaseFee: parent.BaseFee,
+		IsAmsterdam: c.Rules.IsAmsterdam(common.Big1, timestamp),
 	}}
 	if len(txs) > 0 {
 		b.State = b.State.Copy()

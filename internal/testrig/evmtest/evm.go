@@ -145,8 +145,12 @@ func (e EVM) Call(header ethrpc.Header, world *state.StateDB, call ethereum.Call
 		output, _, _, err := evm.Create(call.From, call.Data, vm.NewGasBudget(gas, 0), new(uint256.Int))
 		return output, nodeError(output, err)
 	}
-	output, _, err := evm.Call(call.From, *call.To, call.Data, vm.NewGasBudget(gas, 0), new(uint256.Int))
+	output, _, err := evm.Call(call.From, *call.To, call.Data, vm.NewGasBudget(gas, 0), valueOf(call))
 	return output, nodeError(output, err)
+}
+
+func valueOf(call ethereum.CallMsg) *uint256.Int {
+	return uint256.MustFromBig(cmp.Or(call.Value, common.Big0))
 }
 
 // nodeError gives a revert the form in which a node reports it.

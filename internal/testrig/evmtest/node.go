@@ -126,7 +126,9 @@ func (n *Node) EstimateGas(_ context.Context, call ethereum.CallMsg, at common.H
 	if err != nil {
 		return 0, err
 	}
-	receipt, err := n.Apply(b.Header, b.State, message(call.From, call.To, call.Data))
+	tx := message(call.From, call.To, call.Data)
+	tx.Value = valueOf(call).Uint64()
+	receipt, err := n.Apply(b.Header, b.State, tx)
 	gas, err := receipt.PeakGas+n.ExtraGas, cmp.Or(err, receipt.Err)
 	if n.Estimate != nil {
 		return n.Estimate(gas, err)
