@@ -27,7 +27,7 @@ func main() {
 	}
 
 	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
-	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand(), gatewayCommand())
+	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand(), gatewayCommand(), fillerCommand())
 	root.AddCommand(depositCommand(), burnCommand(), payCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand(), payDebtCommand())
 	root.AddCommand(transfersCommand(), statementCommand())
 	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())

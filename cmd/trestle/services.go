@@ -8,6 +8,7 @@ import (
 	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/internal/services/coordinator/serve"
+	"trestle.example/trestle/internal/services/filler"
 	"trestle.example/trestle/internal/services/monitor"
 	"trestle.example/trestle/internal/services/signer"
 )
@@ -26,6 +27,10 @@ func monitorCommand() *cobra.Command {
 
 func apiCommand() *cobra.Command {
 	return serviceCommand("api", "Tell anyone where a transfer is, over HTTP", api.LoadConfig, api.Run)
+}
+
+func fillerCommand() *cobra.Command {
+	return serviceCommand("filler", "Pay fast deposits at once from your own tokens, for their fees", filler.LoadConfig, filler.Run)
 }
 
 // serviceCommand runs a service from one configuration file, until it is interrupted.

@@ -28,7 +28,7 @@ var (
 // transaction is a single transfer, or an app's batch.
 type transaction struct {
 	transfers []scenario.Transfer
-	numbers   [protocol.Lanes]uint64 // of a batch: its first reference's in each lane
+	numbers   [protocol.Lanes]uint64 // of a batch or a fast deposit: its first reference's in each lane
 }
 
 // transactionsOf splits a schedule. An app numbers its own references, so it need not wait for one batch to send the next.
@@ -41,7 +41,7 @@ func transactionsOf(transfers []scenario.Transfer) (all []transaction) {
 		}
 		first := transfers[0]
 		tx := transaction{transfers[:size], unused[first.Sender]}
-		if next := tx.numbers; first.Batched {
+		if next := tx.numbers; first.Batched || first.IsFast {
 			for _, t := range tx.transfers {
 				next[scenario.LaneOf(t.Amount)]++
 			}
@@ -75,17 +75,22 @@ type wallet struct {
 	signer   types.Signer
 	bridge   common.Address
 	extraGas uint64
+	offer    bindings.Offer
 }
 
 func newWallet(s *scenario.Scenario, chain protocol.Side) wallet {
 	end := genesis.Route(s.Route()).Deployment().End(chain)
-	return wallet{chain, types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID)), end.Bridge, s.Ledger(chain).ExtraGas()}
+	// An offer never ends, so that its calldata does not depend on when the run began.
+	offer := bindings.Offer{FeeBps: uint16(s.Fillers.OfferedBPS()), FillBy: big.NewInt(1<<40 - 1)}
+	return wallet{chain, types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID)), end.Bridge, s.Ledger(chain).ExtraGas(), offer}
 }
 
 func (w wallet) calldata(tx transaction) []byte {
 	first := tx.transfers[0]
 	amount := new(big.Int).SetUint64(first.Amount)
 	switch isDeposit := w.chain == protocol.Ashgrove; {
+	case first.IsFast:
+		return vault.PackDepositFast(uint32(protocol.MaxLifetime.Seconds()), w.offer, tx.batch())
 	case isDeposit && first.Batched:
 		return vault.PackDepositMany(0, tx.batch())
 	case isDeposit:
@@ -102,7 +107,7 @@ func (w wallet) sign(o order) (hash common.Hash, raw []byte) {
 	unsigned := &types.DynamicFeeTx{ChainID: w.signer.ChainID(), Nonce: first.Nonce, GasTipCap: tip, GasFeeCap: feeCap}
 	// A filler may be dropped too, and the gas limit gives the next one another hash.
 	switch {
-	case first.Batched:
+	case first.Batched, first.IsFast && o.filler == 0:
 		unsigned.To, unsigned.Data = &w.bridge, w.calldata(o.transaction)
 		unsigned.Gas = uint64(scenario.BatchGas+len(o.transfers)*scenario.BatchedGas-o.filler) + w.extraGas
 	case o.filler == 0:

@@ -72,6 +72,7 @@ var configBuilders = map[Role]func(*wiring, Member) any{
 	Monitor:     (*wiring).monitorConfig,
 	API:         (*wiring).apiConfig,
 	Gateway:     (*wiring).gatewayConfig,
+	Filler:      (*wiring).fillerConfig,
 	Database:    (*wiring).databaseConfig,
 }
 

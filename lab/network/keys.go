@@ -86,6 +86,9 @@ func (p *Plan) ownAccounts() (accounts []common.Address) {
 		parties := route.parties()
 		accounts = slices.Concat(accounts, parties.Senders, parties.Coordinators, parties.Signers)
 	}
+	for n := 1; n <= p.Scenario.Fillers.Count; n++ {
+		accounts = append(accounts, scenario.FillerUser(n).Address())
+	}
 	slices.SortFunc(accounts, common.Address.Cmp)
 	return slices.Compact(accounts)
 }
@@ -113,9 +116,12 @@ func (p *Plan) generateKeys() error {
 			}
 			keep(name, key)
 		}
-		if treasury := route.Scenario.TreasuryUser(); p.Scenario.HasGateway() {
-			keep(route.Own(TreasuryKey), &keystore.Key{Id: uuid.New(), Address: treasury.Address(), PrivateKey: treasury.Key()})
+		if p.Scenario.HasGateway() {
+			keep(route.Own(TreasuryKey), keyOf(route.Scenario.TreasuryUser()))
 		}
+	}
+	for n := 1; n <= p.Scenario.Fillers.Count; n++ {
+		keep(numbered(Filler, n), keyOf(scenario.FillerUser(n)))
 	}
 	if p.Scenario.HasGateway() {
 		p.APIKey = "trestle_" + rand.Text()
@@ -123,6 +129,11 @@ func (p *Plan) generateKeys() error {
 		encrypting.Go(func() error { return fsutil.Replace(p.path(keysDir, webhookSecretFile), []byte(secret+"\n"), private) })
 	}
 	return encrypting.Wait()
+}
+
+// keyOf is the key of an account that the scenario funds.
+func keyOf(user scenario.User) *keystore.Key {
+	return &keystore.Key{Id: uuid.New(), Address: user.Address(), PrivateKey: user.Key()}
 }
 
 func newKey() (*keystore.Key, error) {

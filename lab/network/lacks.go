@@ -15,13 +15,10 @@ func checkFeatures(s *scenario.Scenario) error {
 			lacks = append(lacks, fmt.Errorf("%s needs %s, which this version of trestle does not have", key, feature))
 		}
 	}
-	need(s.Fillers != scenario.Fillers{}, "[fillers]", "fast fills")
 	need(s.Gateway.Accounts > 1, "gateway.accounts", "a gateway with several accounts")
 	for i, phase := range s.Traffic {
-		need(phase.FastShare > 0, fmt.Sprintf("traffic[%d].fast_share", i), "fast fills")
+		need(phase.FastShare > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].fast_share", i), "a gateway with fast payments")
 		need(phase.Onward > 0, fmt.Sprintf("traffic[%d].onward", i), "onward transfers")
 	}
-	need(s.Expects(func(e scenario.Expect) bool { return e.FastP99 != nil }), "expect.fast_p99", "fast fills")
-	need(s.Expects(func(e scenario.Expect) bool { return e.FillerLoss != nil }), "expect.filler_loss", "fast fills")
 	return errors.Join(lacks...)
 }

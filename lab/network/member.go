@@ -24,6 +24,7 @@ const (
 	Monitor     Role = "monitor"
 	API         Role = "api"
 	Gateway     Role = "gateway"
+	Filler      Role = "filler"
 	Database    Role = "database" // the gateways'; a subcommand of trestle-lab
 )
 
@@ -89,7 +90,7 @@ func (m Member) Address(port Port) string {
 
 // URL is where a node serves JSON-RPC, over HTTP and WebSocket, or a service its HTTP.
 func (m Member) URL() string {
-	if m.Role == Coordinator || m.Role == Monitor || m.Role == Database { // they serve the public nothing
+	if m.Role == Coordinator || m.Role == Monitor || m.Role == Filler || m.Role == Database { // they serve the public nothing
 		return m.ControlURL()
 	}
 	return "http://" + m.Address(PublicPort)
@@ -144,6 +145,9 @@ func (s Shape) members(played *scenario.Scenario) []Member {
 	}
 	for n := 1; n <= s.APIs; n++ {
 		service(numbered(API, n), API, false)
+	}
+	for n := 1; n <= played.Fillers.Count; n++ {
+		service(numbered(Filler, n), Filler, false)
 	}
 	return members
 }

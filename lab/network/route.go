@@ -44,6 +44,7 @@ var servesAll = map[Role]bool{
 	Signer:      true,
 	Monitor:     true,
 	Coordinator: true,
+	Filler:      true,
 }
 
 // processesOf lists the processes that run one service.

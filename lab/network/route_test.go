@@ -86,11 +86,10 @@ func TestARoutesServicesDialOnlyItsOwnAndShareNoSendingKey(t *testing.T) {
 
 func TestEachKeyOfAMissingFeatureIsNamed(t *testing.T) {
 	s := routed(1)
-	s.Gateway.Accounts, s.Fillers.Count = 2, 1
-	s.Traffic = []scenario.Phase{{FastShare: 1, Onward: 1}}
-	s.Expect.Route = map[string]scenario.Expect{"ledger0": {FastP99: &s.Duration, FillerLoss: new(uint64(0))}}
+	s.Gateway.Accounts = 2
+	s.Traffic = []scenario.Phase{{FastShare: 1, Via: scenario.ViaGateway, Onward: 1}}
 	_, err := Create(t.TempDir(), Options{Scenario: s, Shape: Light})
-	for _, key := range []string{"gateway.accounts", "[fillers]", "traffic[0].fast_share", "traffic[0].onward", "expect.fast_p99", "expect.filler_loss"} {
+	for _, key := range []string{"gateway.accounts", "traffic[0].fast_share", "traffic[0].onward"} {
 		if err == nil || !strings.Contains(err.Error(), key+" needs") {
 			t.Errorf("%s is not named in %v", key, err)
 		}

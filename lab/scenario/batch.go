@@ -15,7 +15,7 @@ const (
 	largestBatch = 500
 )
 
-// A user's transaction is given TransferGas. A batch is given BatchGas, and BatchedGas more for each transfer. Each is
+// A user's transaction is given TransferGas. A batch or a fast deposit is given BatchGas, and BatchedGas more for each transfer. Each is
 // about twice what the costliest case needs.
 const (
 	TransferGas = 250_000
@@ -40,7 +40,7 @@ func LaneOf(amount uint64) int {
 }
 
 // intoTransactions gathers each app's transfers into batches, and gives every transaction its nonce. An app sends a
-// batch when it is full, or when its first transfer has waited for longestHold.
+// batch when it is full, or when its first transfer has waited for longestHold. An offer to fillers covers a whole batch, so fast deposits have their own.
 func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []draft {
 	most := uint64(largestBatch)
 	for _, gas := range []uint64{s.Ledger(chain).GasLimit, s.Ledger(chain).MaxTxGas} {
@@ -53,16 +53,20 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 		drafts []draft
 	}
 	var transactions []*transaction
-	latest := map[User]*transaction{}
+	type stream struct {
+		app    User
+		isFast bool
+	}
+	latest := map[stream]*transaction{}
 	for _, d := range arrivals {
 		if !d.Batched {
 			transactions = append(transactions, &transaction{d.At, []draft{d}})
 			continue
 		}
-		batch := latest[d.Sender]
+		batch := latest[stream{d.Sender, d.IsFast}]
 		if batch == nil || batch.at < d.At || uint64(len(batch.drafts)) == most {
 			batch = &transaction{at: min(d.At+longestHold, s.Duration.Duration)}
-			transactions, latest[d.Sender] = append(transactions, batch), batch
+			transactions, latest[stream{d.Sender, d.IsFast}] = append(transactions, batch), batch
 		}
 		if batch.drafts = append(batch.drafts, d); uint64(len(batch.drafts)) == most {
 			batch.at = d.At

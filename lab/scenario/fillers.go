@@ -8,6 +8,7 @@ import (
 const (
 	maxFillers    = 16
 	defaultFeeBPS = 5
+	mostFeeBPS    = 500 // that the Vault takes
 	wholeBPS      = 10_000
 )
 
@@ -24,10 +25,11 @@ type Fillers struct {
 // FillerUser is the account of the nth filler, counted from 1. These come just below the treasuries.
 func FillerUser(n int) User { return User(math.MaxUint32 - MaxDestinations - uint32(n)) }
 
+// OfferedBPS is FeeBPS or its default.
+func (f Fillers) OfferedBPS() uint64 { return *cmp.Or(f.FeeBPS, new(uint64(defaultFeeBPS))) }
+
 // Fee is what a fast deposit of an amount offers. Both are in base units.
-func (f Fillers) Fee(amount uint64) uint64 {
-	return amount * *cmp.Or(f.FeeBPS, new(uint64(defaultFeeBPS))) / wholeBPS
-}
+func (f Fillers) Fee(amount uint64) uint64 { return amount * f.OfferedBPS() / wholeBPS }
 
 func (f Fillers) validate() *keyError {
 	switch {
@@ -37,8 +39,8 @@ func (f Fillers) validate() *keyError {
 		return badKey("inventory", "must be at most %d", uint64(maxWholeUnits))
 	case f.MaxAtRisk > maxWholeUnits:
 		return badKey("max_at_risk", "must be at most %d", uint64(maxWholeUnits))
-	case f.FeeBPS != nil && *f.FeeBPS >= wholeBPS:
-		return badKey("fee_bps", "must be under %d, which is the whole amount", wholeBPS)
+	case f.FeeBPS != nil && *f.FeeBPS > mostFeeBPS:
+		return badKey("fee_bps", "must be at most %d, the most that a deposit can offer", mostFeeBPS)
 	case f.Confirmations != nil && *f.Confirmations < 1:
 		return badKey("confirmations", "must be at least 1, which is the deposit's own block")
 	}

@@ -47,11 +47,6 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 	}
 }
 
-func TestARunThatNeedsAMissingFeatureIsRefusedByItsKey(t *testing.T) {
-	t.Parallel()
-	refused(t, []string{"run", "testdata/fills.toml", "--out", t.TempDir()}, "traffic[0].fast_share needs fast fills")
-}
-
 func TestPatroniReplacesAPrimaryAndEveryPaymentOfTwoRoutesEndsOnce(t *testing.T) {
 	t.Parallel()
 	tooltest.Require(t, "Patroni", postgres.FindPatroni())

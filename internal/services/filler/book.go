@@ -1,0 +1,371 @@
+package filler
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// pagesPerStep bounds a step. Sparse pages grow to 8,192 blocks.
+const pagesPerStep = 48
+
+var errLearning = errors.New("it is learning from the ledger what it has at risk")
+
+// book is what the filler has paid and has not got back, as the destination's settled blocks show it.
+type book struct {
+	end    protocol.End
+	filler common.Address
+	keep   time.Duration
+
+	// search has the blocks that may hold the newest bookmark, and is nil once that is known. unread has those that are still to be read.
+	search *span
+	unread bookmark
+	// at is the last block up to which it was read in full, or zero.
+	at uint64
+
+	fills map[common.Hash]*filled
+	// refunded has the deposits that it had filled and that went back to their depositors, by the block that did so.
+	refunded map[uint64]protocol.Amount
+	oldest   ethrpc.Header // of all those blocks
+	totals   *Totals
+}
+
+// filled is a lot of which some payments are not repaid.
+type filled struct {
+	block    uint64
+	sender   common.Address
+	offer    protocol.Offer
+	payments []protocol.Payment
+	owed     protocol.Amount // what it paid for those
+	fee      protocol.Amount // and would earn by them
+}
+
+// start tells a new book in which blocks its last fill can be.
+func (b *book) start(search span) {
+	b.search, b.unread = &search, newBookmark(nil, search.to+1)
+	b.fills, b.refunded = map[common.Hash]*filled{}, map[uint64]protocol.Amount{}
+}
+
+// isWhole reports that the book is true of one block, and not part of the way to a later one.
+func (b *book) isWhole() bool { return b.at != 0 && b.unread[0].from == b.at+1 }
+
+func (b *book) exposure() (e exposure) {
+	for _, f := range b.fills {
+		e.add(f.sender, f.owed)
+	}
+	for _, amount := range b.refunded {
+		e.total += amount
+	}
+	return e
+}
+
+func (b *book) blocks() []uint64 {
+	blocks := slices.Collect(maps.Keys(b.refunded))
+	for _, f := range b.fills {
+		blocks = append(blocks, f.block)
+	}
+	return blocks
+}
+
+func (b *book) bookmark() bookmark { return newBookmark(b.blocks(), b.unread[0].from) }
+
+// advance makes the book true of a later settled block, or gets nearer to that and returns errLearning.
+// hasSent says whether any transaction of the filler's can be in the new blocks.
+func (b *book) advance(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Header, hasSent bool) error {
+	ledger = ledger.At(to)
+	if b.isWhole() && !hasSent && len(b.fills) == 0 {
+		b.unread[0].from = to.Number + 1
+	}
+	if b.search != nil {
+		if err := b.findBookmark(ctx, ledger, to); err != nil {
+			return err
+		}
+	}
+	if err := b.readOn(ctx, ledger, to); err != nil {
+		return err
+	}
+	b.at = to.Number
+	return b.expire(ctx, ledger, to)
+}
+
+func (b *book) query(topics ...[]common.Hash) ethereum.FilterQuery {
+	return ethereum.FilterQuery{Addresses: bridge.Bridge{End: b.end}.Sources(), Topics: topics}
+}
+
+func (b *book) topic() []common.Hash { return []common.Hash{common.BytesToHash(b.filler[:])} }
+
+// findBookmark searches back through the loss window for the newest fill that has one. A fill that another program made with this key has none.
+func (b *book) findBookmark(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Header) error {
+	pages := 0
+	for page, err := range ethrpc.PagesBackward(ctx, ledger, b.query([]common.Hash{bridge.FilledTopic}, nil, b.topic()), b.search.from, b.search.to) {
+		if err != nil {
+			return err
+		}
+		if len(page.Logs) > 0 {
+			newest, err := ledger.Transaction(ctx, page.Logs[len(page.Logs)-1].TxHash)
+			if err != nil {
+				return fmt.Errorf("read its last fill: %w", err)
+			}
+			if mark := bookmarkIn(newest.Data()); mark != nil {
+				b.unread = mark
+				break
+			}
+			b.unread = newBookmark(nil, page.From)
+		}
+		first, err := ledger.HeaderByNumber(ctx, page.From)
+		if err != nil {
+			return err
+		}
+		if b.search.to = page.From - 1; b.isForgotten(first, to) {
+			break
+		}
+		if pages++; pages == pagesPerStep {
+			return errLearning
+		}
+	}
+	b.search = nil
+	return nil
+}
+
+func (b *book) readOn(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Header) error {
+	pages := 0
+	for {
+		next := &b.unread[0]
+		for page, err := range ethrpc.Pages(ctx, ledger, b.query([]common.Hash{bridge.FilledTopic}, nil, b.topic()), next.from, min(next.to, to.Number)) {
+			if err == nil {
+				err = b.readPage(ctx, ledger, page, to)
+			}
+			if err != nil {
+				return err
+			}
+			next.from = page.To + 1
+			if pages++; pages == pagesPerStep {
+				return errLearning
+			}
+		}
+		if len(b.unread) == 1 {
+			return nil
+		}
+		b.unread = b.unread[1:]
+	}
+}
+
+// readPage takes some blocks' fills, and adds what else those blocks did. It changes nothing unless it succeeds.
+func (b *book) readPage(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.Page, to ethrpc.Header) error {
+	added, err := b.readFills(ctx, ledger, page.Logs)
+	if err != nil {
+		return err
+	}
+	touched, refunded, err := b.readDeliveries(ctx, ledger, page)
+	if err != nil {
+		return err
+	}
+	touched = slices.AppendSeq(touched, maps.Keys(added))
+	slices.SortFunc(touched, common.Hash.Cmp)
+	touched = slices.Compact(touched)
+	records, err := readRecords(ctx, ledger, b.end, to.Hash, touched)
+	if err != nil {
+		return err
+	}
+
+	var change Totals
+	for id, f := range added {
+		b.fills[id], change.Lots, change.Paid = f, change.Lots+1, change.Paid+f.owed
+	}
+	for i, id := range touched {
+		f, before := b.fills[id], *b.fills[id]
+		if records[i].Filler != b.filler {
+			records[i].Unpaid = new(big.Int)
+		}
+		if f.owed, f.fee = priceOf(f.payments, f.offer, records[i].Unpaid); f.owed == 0 {
+			delete(b.fills, id)
+		}
+		change.Fees += before.fee - min(f.fee, before.fee)
+	}
+	for block, amount := range refunded {
+		b.refunded[block], change.Refunded = amount, change.Refunded+amount
+	}
+	if b.at != 0 { // What a new process reads has been counted by the one before.
+		b.totals.add(change)
+	}
+	return nil
+}
+
+// readFills takes the payments from the calldata, since Filled has neither their amounts nor their sender.
+func (b *book) readFills(ctx context.Context, ledger *ethrpc.Quorum, logs []types.Log) (map[common.Hash]*filled, error) {
+	var hashes []common.Hash
+	for _, log := range logs {
+		hashes = append(hashes, log.TxHash)
+	}
+	hashes = slices.Compact(hashes)
+	calls, err := ethrpc.Each(ctx, ledger, len(hashes), func(ctx context.Context, i int) (map[common.Hash]*filled, error) {
+		tx, err := ledger.Transaction(ctx, hashes[i])
+		if err != nil {
+			return nil, err
+		}
+		return lotsIn(tx.Data())
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read its own fills: %w", err)
+	}
+	added := map[common.Hash]*filled{}
+	for _, log := range logs {
+		event, err := bridge.Minter.UnpackFilledEvent(&log)
+		if err != nil {
+			return nil, err
+		}
+		f := calls[slices.Index(hashes, log.TxHash)][event.Lot]
+		if f == nil {
+			return nil, fmt.Errorf("transaction %s does not have the lot that it filled", log.TxHash)
+		}
+		f.block = log.BlockNumber
+		f.owed, f.fee = priceOf(f.payments, f.offer, event.Paid)
+		added[event.Lot] = f
+	}
+	return added, nil
+}
+
+// lotsIn decodes a call of fill.
+func lotsIn(data []byte) (map[common.Hash]*filled, error) {
+	method := bridge.Minter.GetABI().Methods["fill"]
+	arguments, isFill := bytes.CutPrefix(data, method.ID)
+	values, err := method.Inputs.Unpack(arguments)
+	if !isFill || err != nil {
+		return nil, errors.New("this key has filled a lot by some other call than fill; give the filler a key of its own")
+	}
+	lots := map[common.Hash]*filled{}
+	for _, l := range *abi.ConvertType(values[1], new([]bindings.IFillingLot)).(*[]bindings.IFillingLot) {
+		f := &filled{sender: l.Sender, offer: protocol.Offer{FeeBps: l.Offer.FeeBps, FillBy: l.Offer.FillBy.Uint64()}}
+		for packed := range slices.Chunk(l.Payments, protocol.PaymentSize) {
+			f.payments = append(f.payments, protocol.Payment{Amount: protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))})
+		}
+		lots[protocol.LotID(l.Sender, l.Ref, f.offer, l.Payments)] = f
+	}
+	return lots, nil
+}
+
+// readDeliveries returns the book's lots that a page's deliveries name, and by block what they refunded in place of repaying it.
+func (b *book) readDeliveries(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.Page) (named []common.Hash, refunded map[uint64]protocol.Amount, _ error) {
+	refunded = map[uint64]protocol.Amount{}
+	var blocks []common.Hash
+	for own, err := range ethrpc.Pages(ctx, ledger, b.query([]common.Hash{bridge.RepaidTopic, bridge.NotRepaidTopic}, nil, nil, b.topic()), page.From, page.To) {
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, log := range own.Logs {
+			blocks = append(blocks, log.BlockHash)
+			if log.Topics[0] == bridge.NotRepaidTopic {
+				amount, err := b.readRefund(ctx, ledger, log)
+				if err != nil {
+					return nil, nil, err
+				}
+				refunded[log.BlockNumber] += amount
+			}
+		}
+	}
+	blocks = slices.Compact(blocks)
+	tables, err := ethrpc.Each(ctx, ledger, len(blocks), func(ctx context.Context, i int) ([]types.Log, error) {
+		query := b.query([]common.Hash{bridge.LotsGivenTopic})
+		query.BlockHash = &blocks[i]
+		return ledger.Logs(ctx, query)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, log := range slices.Concat(tables...) {
+		given, err := bridge.Minter.UnpackLotsGivenEvent(&log)
+		if err != nil {
+			return nil, nil, err
+		}
+		for row := range slices.Chunk(given.Table, protocol.LotRowSize) {
+			if id := common.BytesToHash(row); b.fills[id] != nil {
+				named = append(named, id)
+			}
+		}
+	}
+	return named, refunded, nil
+}
+
+// readRefund returns the sum of the deposits that a NotRepaid log names.
+func (b *book) readRefund(ctx context.Context, ledger *ethrpc.Quorum, log types.Log) (sum protocol.Amount, _ error) {
+	event, err := bridge.Minter.UnpackNotRepaidEvent(&log)
+	if err != nil {
+		return 0, err
+	}
+	query := b.query([]common.Hash{bridge.DeliveredTopic}, log.Topics[1:2], log.Topics[2:3])
+	query.BlockHash = &log.BlockHash
+	deliveries, err := ledger.Logs(ctx, query)
+	if err != nil {
+		return 0, err
+	}
+	for _, delivered := range deliveries {
+		consumed, err := bridge.Bridge{End: b.end}.ParseConsumption(&delivered)
+		if err != nil {
+			return 0, err
+		}
+		if consumed.Tx == log.TxHash && consumed.First() == event.First {
+			for i, entry := range consumed.Entries {
+				sum += entry.Amount * protocol.Amount(event.Entries.Bit(i))
+			}
+			return sum, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: transaction %s lacks its delivery", bridge.ErrBadLogs, log.TxHash)
+}
+
+// readRecords returns who has filled each of some lots, and which of its payments are not repaid.
+func readRecords(ctx context.Context, ledger ethrpc.Client, end protocol.End, at common.Hash, lots []common.Hash) ([]bindings.FillOfOutput, error) {
+	questions := make([]bridge.Question, len(lots))
+	for i, id := range lots {
+		questions[i] = bridge.Question{To: end.Fills, Input: bridge.Fills.PackFillOf(id), Size: 2 * common.HashLength}
+	}
+	answers, err := bridge.Bundle(ctx, ledger, at, questions...)
+	records := make([]bindings.FillOfOutput, len(lots))
+	for i := 0; i < len(lots) && err == nil; i++ {
+		records[i], err = bridge.Fills.UnpackFillOf(answers[i])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the record of fills: %w", err)
+	}
+	return records, nil
+}
+
+func (b *book) isForgotten(block, now ethrpc.Header) bool {
+	return block.Time+uint64(b.keep.Seconds()) < now.Time
+}
+
+// expire writes off what is older than the loss window, a block at a time.
+func (b *book) expire(ctx context.Context, ledger *ethrpc.Quorum, now ethrpc.Header) (err error) {
+	for range pagesPerStep {
+		blocks := b.blocks()
+		if len(blocks) == 0 {
+			break
+		}
+		if first := slices.Min(blocks); first != b.oldest.Number {
+			if b.oldest, err = ledger.HeaderByNumber(ctx, first); err != nil {
+				return err
+			}
+		}
+		if !b.isForgotten(b.oldest, now) {
+			break
+		}
+		delete(b.refunded, b.oldest.Number)
+		maps.DeleteFunc(b.fills, func(_ common.Hash, f *filled) bool { return f.block == b.oldest.Number })
+	}
+	return nil
+}
