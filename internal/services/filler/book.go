@@ -197,9 +197,7 @@ func (b *book) readPage(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.
 		}
 		change.Fees += before.fee - min(f.fee, before.fee)
 	}
-	for block, amount := range refunded {
-		b.refunded[block], change.Refunded = amount, change.Refunded+amount
-	}
+	maps.Copy(b.refunded, refunded)
 	if b.at != 0 { // What a new process reads has been counted by the one before.
 		b.totals.add(change)
 	}

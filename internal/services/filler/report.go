@@ -8,17 +8,17 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Totals count what settled blocks have shown since the process started. Its profit is Fees, less Refunded, its gas and any deposit that never comes.
+// Totals count what settled blocks have shown since the process started.
 type Totals struct {
 	Lots uint64
 	Paid protocol.Amount
-	// Fees are those of the deposits that the Minter has taken. Refunded has the whole amounts of those that it did not repay.
-	Fees, Refunded protocol.Amount
-	GasCoins       float64
+	// Fees are those of the deposits that the Minter has taken. One that it refunds is lost with its fee.
+	Fees     protocol.Amount
+	GasCoins float64
 }
 
 func (t *Totals) add(more Totals) {
-	t.Lots, t.Paid, t.Fees, t.Refunded = t.Lots+more.Lots, t.Paid+more.Paid, t.Fees+more.Fees, t.Refunded+more.Refunded
+	t.Lots, t.Paid, t.Fees = t.Lots+more.Lots, t.Paid+more.Paid, t.Fees+more.Fees
 }
 
 // Report is how a filler stands after a step.

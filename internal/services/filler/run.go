@@ -74,16 +74,15 @@ func newMetrics(route *daemon.Route, policy Policy) func(before, now Report) {
 	dollars := func(amount protocol.Amount) float64 { return float64(amount) / float64(protocol.Unit) }
 	gauge("max_at_risk_dollars", "The setting max_at_risk.")(dollars(policy.MaxAtRisk))
 	var (
-		atRisk   = gauge("at_risk_dollars", "What it has paid or signed for, and has not got back.")
-		lost     = gauge("lost_dollars", "The part of that whose deposits were dropped or refunded, within loss_window.")
-		tokens   = gauge("tokens_dollars", "The tokens that it holds.")
-		coins    = gauge("coins", "The native coin that it holds for gas.")
-		lots     = counter("lots", "Lots that it has filled.")
-		paid     = counter("paid_dollars", "What it has paid to recipients.")
-		fees     = counter("fees_dollars", "The fees of its fills whose deposits the Minter has taken.")
-		refunded = counter("refunded_dollars", "Deposits that it had filled, and that were refunded to their depositors.")
-		gas      = counter("gas_coins", "The native coin that it has spent.")
-		passed   = counter("lots_passed", "Lots that it did not fill, by its last reason.", "reason")
+		atRisk = gauge("at_risk_dollars", "What it has paid or signed for, and has not got back.")
+		lost   = gauge("lost_dollars", "The part of that whose deposits were dropped or refunded, within loss_window.")
+		tokens = gauge("tokens_dollars", "The tokens that it holds.")
+		coins  = gauge("coins", "The native coin that it holds for gas.")
+		lots   = counter("lots", "Lots that it has filled.")
+		paid   = counter("paid_dollars", "What it has paid to recipients.")
+		fees   = counter("fees_dollars", "The fees of its fills whose deposits the Minter has taken.")
+		gas    = counter("gas_coins", "The native coin that it has spent.")
+		passed = counter("lots_passed", "Lots that it did not fill, by its last reason.", "reason")
 	)
 	return func(before, now Report) {
 		atRisk(dollars(now.AtRisk))
@@ -93,7 +92,6 @@ func newMetrics(route *daemon.Route, policy Policy) func(before, now Report) {
 		lots(float64(now.Lots - before.Lots))
 		paid(dollars(now.Paid - before.Paid))
 		fees(dollars(now.Fees - before.Fees))
-		refunded(dollars(now.Refunded - before.Refunded))
 		gas(now.GasCoins - before.GasCoins)
 		for reason, count := range now.Passed {
 			passed(float64(count-before.Passed[reason]), reason)
