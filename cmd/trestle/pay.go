@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
@@ -23,7 +24,7 @@ import (
 type paying struct {
 	gateway                  gatewayFlags
 	burn, yes, dryRun, check bool
-	areNew                   bool
+	areNew, hasRouteFlag     bool
 	newSince                 time.Time
 	answers                  io.Reader
 }
@@ -55,6 +56,7 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 
 	withLedgers := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
+		p.hasRouteFlag = flags.Changed("route")
 		if p.answers = command.InOrStdin(); !p.check {
 			return withLedgers(command, args)
 		}
@@ -66,12 +68,22 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 }
 
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
-	engine, err := sending.Open(w.Config())
+	rows, err := payroll.Load(path)
+	if err != nil {
+		return err
+	}
+	// Plan refuses a name that is unknown, or that is not the flag's.
+	if route, err := w.file.Network.Route(payroll.RouteOf(rows)); err == nil && !p.hasRouteFlag {
+		if w.file.Config, err = w.file.On(route.Name); err != nil {
+			return usageError(err)
+		}
+	}
+	engine, err := sending.Open(w.file.Config)
 	if err != nil {
 		return err
 	}
 	defer engine.Close()
-	options := payroll.Options{Bridge: engine, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
+	options := payroll.Options{Bridge: engine, Path: path, Rows: rows, Payer: payroll.PayerOn(engine.Route, common.Address{}, protocol.Deposits), Say: w.say}
 	options.NewPayments, options.NewSince = p.areNew, p.newSince
 	if w.file.CacheDir == "" {
 		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
@@ -80,10 +92,7 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	if p.burn {
 		options.Payer.Direction = protocol.Payouts
 	}
-	if options.Rows, err = payroll.Load(path); err != nil {
-		return err
-	}
-	if err := p.chooseRoute(ctx, w, &options); err != nil {
+	if err := p.chooseChannel(ctx, w, &options); err != nil {
 		return err
 	}
 	if !p.dryRun {
@@ -116,24 +125,24 @@ func (w *wallet) archive() string {
 	return filepath.Join(w.file.CacheDir, "payrolls", fmt.Sprintf("%d-%s", home.ChainID, home.Token)) // A takeover keeps both.
 }
 
-// chooseRoute sets the route, and the account that it pays from.
-func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Options) (err error) {
+// chooseChannel sets the channel, and the account that it pays from.
+func (p *paying) chooseChannel(ctx context.Context, w *wallet, options *payroll.Options) (err error) {
 	switch {
 	case len(p.gateway.urls) > 0:
 		var gateway *payments.Client
 		if gateway, err = p.gateway.open(); err != nil {
 			return usageError(err)
 		}
-		options.Route, options.Payer.Address, err = payroll.Gateway(ctx, gateway, w.file.Deployment)
+		options.Channel, options.Payer.Address, err = payroll.Gateway(ctx, gateway, w.file.Deployment)
 	case p.gateway.apiKeyFile != "":
 		return usageError(errors.New("--api-key-file needs --gateway"))
 	case p.dryRun:
-		options.Route = payroll.Direct(options.Bridge, nil)
+		options.Channel = payroll.Direct(options.Bridge, nil)
 		options.Payer.Address, err = w.address()
 	default:
 		var key client.Key
 		if key, err = w.key(); err == nil {
-			options.Route, options.Payer.Address = payroll.Direct(options.Bridge, key), key.Address()
+			options.Channel, options.Payer.Address = payroll.Direct(options.Bridge, key), key.Address()
 		}
 	}
 	return err

@@ -80,7 +80,7 @@ or is a row of a payroll that another account pays.`,
 			}
 			found = client.Uses{Uses: append(found.Uses, more.Uses...), AsOf: more.AsOf}
 		}
-		return w.concludeCancel(payroll.Payer{Address: key.Address(), Direction: direction}, found, listed.files)
+		return w.concludeCancel(payroll.PayerOn(w.Route(), key.Address(), direction), found, listed.files)
 	})
 	listed.register(command)
 	return withReplacePending(command)

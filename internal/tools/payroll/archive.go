@@ -42,7 +42,7 @@ func (r *Run) begin(ctx context.Context) error {
 	} else if len(problems) > 0 {
 		return problems.orNil()
 	}
-	r.Route.announce(unpaid)
+	r.Channel.announce(unpaid)
 	if err := r.saveFirst(); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxReferenceBytes is a gateway's limit. It holds for both routes, so that either can pay any file.
+	// maxReferenceBytes is a gateway's limit. It holds for both channels, so that either can pay any file.
 	maxReferenceBytes = 255
 	// maxAmount is far above any bridge's largest transfer, and keeps the total of MaxRows within an Amount.
 	maxAmount = 10_000_000 * protocol.Unit

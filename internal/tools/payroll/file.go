@@ -31,6 +31,12 @@ const (
 
 var columnNames = []string{"recipient", "amount", "reference", "payer", "direction"}
 
+// routeColumn is not among those, which every results file has.
+const routeColumn = "route"
+
+// RouteOf returns the name of the route that a file's rows take, as the file has it. It is empty if the file names none.
+func RouteOf(rows []*Row) string { return rows[0].named.Route }
+
 // Load reads a whole file, and asks no ledger. Any error matches client.ErrRefused, and is Problems if rows are at fault.
 func Load(path string) ([]*Row, error) {
 	switch info, err := os.Stat(path); {

@@ -41,8 +41,8 @@ func newGateway(client *payments.Client, account payments.Account) *gateway {
 	return &gateway{client, account, map[*Row]int{}, map[*Row]bool{}}
 }
 
-// Gateway returns one run's route through a gateway, and the account that it pays from.
-func Gateway(ctx context.Context, client *payments.Client, bridge protocol.Deployment) (_ Route, treasury common.Address, _ error) {
+// Gateway returns one run's channel through a gateway, and the account that it pays from.
+func Gateway(ctx context.Context, client *payments.Client, bridge protocol.Deployment) (_ Channel, treasury common.Address, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
 	account, err := client.Account(ctx)

@@ -40,7 +40,7 @@ func (o *office) screen(_ context.Context, candidates []payments.Candidate) (dec
 	return decisions, nil
 }
 
-func (o *office) caller() *payments.Client { return o.Route.(*gateway).client }
+func (o *office) caller() *payments.Client { return o.Channel.(*gateway).client }
 
 func (o *office) requests(reference string) []payments.Payment {
 	return must.Get(o.caller().List(o.ctx, payments.Filter{Reference: reference})).Payments
@@ -130,7 +130,7 @@ func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
 }
 
 func TestARowThatWasPaidInstantlyIsPaid(t *testing.T) {
-	byBothRoutes(t, func(o *office) {
+	byBothChannels(t, func(o *office) {
 		group := bindings.Group{Texts: client.Text("a").Ref().Bytes(), Payments: protocol.AppendPayment(nil, common.HexToAddress(ana), 5*dollar)}
 		o.call(protocol.Brindle, o.Payer.Address, o.Deployment.Brindle.Bridge, bridge.Minter.PackPayMany(bindings.Batch{Groups: []bindings.Group{group}}))
 		o.refuses("ANA,6,a\n", "without crossing the bridge")
@@ -231,7 +231,7 @@ func TestARowThatTheGatewayHasRefusedIsPaidByALaterRun(t *testing.T) {
 		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Failed {
 			o.t.Errorf("the run gives %v and %+v", err, run.Rows[0].Outcome)
 		}
-		*o.daily, o.Route.(*gateway).account.APIKey.DailyAmount = 20*dollar, 20*dollar
+		*o.daily, o.Channel.(*gateway).account.APIKey.DailyAmount = 20*dollar, 20*dollar
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
 		o.pay("ANA,5,a\n")
 		o.expectSent(2)

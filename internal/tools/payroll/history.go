@@ -178,7 +178,7 @@ func (h historyReader) add(from origin) error {
 // noteLine notes a line of a results file that has a row's reference.
 func (h *history) noteLine(row, old *Row, from origin) {
 	if other := otherSenderIn(old.Detail); other != (common.Address{}) {
-		h.note(Payer{other, old.Direction}, from.path)
+		h.note(Payer{other, old.Direction, old.Route}, from.path)
 	}
 	theirs, request := h.note(old.Payer, from.path), paymentIn(old.Detail)
 	if theirs.isActive = true; old.Result == earlierPayment {

@@ -102,11 +102,11 @@ func (r *Run) review(ctx context.Context, rows []*Row, hasCaughtUp bool) (transf
 			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
 			row.setAside("a reorg undid its cancellation or an earlier payment, which may yet come back")
 		default:
-			if row.Result != Pending { // One that is still pending keeps what its route said.
+			if row.Result != Pending { // One that is still pending keeps what its channel said.
 				row.Outcome, row.mayBeSent = Outcome{Result: Pending, Payer: r.Payer}, true
 			}
 			if outcomes[i].Result == Failed {
-				r.Route.refused(row, outcomes[i].Detail)
+				r.Channel.refused(row, outcomes[i].Detail)
 			}
 		}
 	}

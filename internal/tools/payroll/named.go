@@ -27,21 +27,24 @@ type payers struct {
 // SECURITY: a column that is passed over for its spelling, or for being the second, has its accounts' rows paid again.
 var nameOfEarlier = regexp.MustCompile(`(?i)^\s*earlier[\s_-]*payers?[\s\d_.-]*$`)
 
-// namedPayers reads the columns payer, direction and earlier_payer. One of the first two counts if any of its cells is an address or a direction, since a file may use the name for something else.
+// namedPayers reads the columns payer, direction, route and earlier_payer. One of the first two counts if any of its cells is an address or a direction, since a file may use the name for something else.
 func namedPayers(table *sheet.Table, lines []sheet.Row) (_ *payers, settings []setting) {
-	find := func(column int, counts func(string) bool) string {
-		at := table.Optional(columnNames[column])
+	find := func(column string, counts func(string) bool) string {
+		at := table.Optional(column)
 		for _, line := range lines {
 			if text := strings.ToLower(strings.TrimSpace(line.Cell(at))); counts(text) {
-				settings = append(settings, setting{columnNames[column], text, at, line.Number})
+				settings = append(settings, setting{column, text, at, line.Number})
 				return text
 			}
 		}
 		return ""
 	}
 	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
-	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), cmp.Or(protocol.Direction(find(directionColumn, isDirection)), protocol.Deposits)}
-	named := &payers{Payer: payer}
+	named := &payers{Payer: Payer{
+		Address:   common.HexToAddress(find(columnNames[payerColumn], common.IsHexAddress)),
+		Direction: cmp.Or(protocol.Direction(find(columnNames[directionColumn], isDirection)), protocol.Deposits),
+		Route:     find(routeColumn, func(text string) bool { return text != "" }), // SECURITY: a misspelt name must not mean the first route.
+	}}
 	for at, name := range table.Header.Cells {
 		if nameOfEarlier.MatchString(name) {
 			named.earlierColumns = append(named.earlierColumns, at)

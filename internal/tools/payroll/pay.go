@@ -50,7 +50,7 @@ func (r *Run) settle(ctx context.Context) error {
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
 		offered := those(active, isPending)
 		r.foretell(offered, waiting)
-		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
+		failure := r.Channel.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)
 		if err := r.look(ctx, active); err != nil {
 			return err

@@ -25,7 +25,7 @@ func (o *office) approve() {
 }
 
 func TestRowsOnTheirWayArePaidOnceAndAsTheyWere(t *testing.T) {
-	byBothRoutes(t, func(o *office) {
+	byBothChannels(t, func(o *office) {
 		o.approve()
 		o.abandon("ANA,5,a\n" + wages(0, 20))
 		finish := o.start("ANA,6,a\n" + wages(10, 20))
@@ -39,7 +39,7 @@ func TestRowsOnTheirWayArePaidOnceAndAsTheyWere(t *testing.T) {
 }
 
 func TestRowsThatAReorgDropsAreSentAgain(t *testing.T) {
-	byBothRoutes(t, func(o *office) {
+	byBothChannels(t, func(o *office) {
 		finish := o.start(wages(0, 5))
 		o.awaitSent(5)
 		time.Sleep(3 * time.Second)
@@ -101,7 +101,7 @@ func TestARefundedOrCancelledRowIsReportedAndNotPaidAgain(t *testing.T) {
 }
 
 func TestABurnToABlockedRecipientIsOwed(t *testing.T) {
-	byBothRoutes(t, func(o *office) {
+	byBothChannels(t, func(o *office) {
 		o.Payer.Direction = protocol.Payouts
 		finish := o.start("ANA,5,a\nBEN,6,b\n")
 		o.awaitSent(2)
@@ -150,7 +150,7 @@ func TestARunThatCouldNotFinishIsRefused(t *testing.T) {
 		o.refuses("ANA,5,a\n", "too little coin")
 
 		o.useGateway(1_000)
-		limits := &o.Route.(*gateway).account.APIKey
+		limits := &o.Channel.(*gateway).account.APIKey
 		limits.MaxAmount, limits.DailyAmount = 5*dollar, 10*dollar
 		o.refuses("ANA,6,a\n", "row 2: 6 is more than the API key")
 		o.refuses("ANA,5,a\nBEN,5,b\nBEN,1,c\n", "may pay 10 a day")

@@ -37,7 +37,14 @@ func errNoPayer(path string) error {
 
 // checkNamed refuses a run by any payer but the file's.
 func (r *Run) checkNamed() error {
-	switch named := *r.Rows[0].named; {
+	named := *r.Rows[0].named
+	route, err := r.Bridge.Network.Route(named.Route)
+	switch {
+	case err != nil:
+		return refuse("the file's column route: %w. Rename the column if it means something else", err)
+	case route.Name != r.Bridge.Route.Name:
+		return refuse("the file's rows take the route %s, and this run would take %s. Each route has its own references, so a file names its route in a column route",
+			route.Name, r.Bridge.Route.Name)
 	case named.Address != r.Payer.Address:
 		return refuse("the file names another payer: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
 			"Run it as that payer. To hand it over, cancel its unpaid rows with that account's key, change the column payer, and put %[1]s in a column earlier_payer",
@@ -52,6 +59,10 @@ func (r *Run) checkNamed() error {
 // checkPayers refuses a run unless it looks up the references of every payer that is known to have had its rows.
 func (r *Run) checkPayers(h *history) error {
 	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), func(a, b Payer) int { return strings.Compare(a.String(), b.String()) }) {
+		if payer.Route != r.Payer.Route {
+			return refuse("%s shows this file on another route, as paid by %s. Each route has its own references, so rows would be paid twice.\n"+
+				"Finish it there, or cancel its unpaid rows there and give them new references in a new file", h.payers[payer].source, payer)
+		}
 		// Results name an earlier payer in both directions, whichever it used.
 		isSelf := payer == r.Payer || payer == r.Payer.opposite() && !h.payers[payer].isActive
 		if !isSelf && !slices.Contains(r.earlier, payer) {

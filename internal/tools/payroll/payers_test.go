@@ -22,7 +22,7 @@ import (
 // takeOver makes a key the payer, in place of the present one.
 func (o *office) takeOver(key client.Key) {
 	o.earlier = []common.Address{o.Payer.Address}
-	o.Payer.Address, o.Route = key.Address(), Direct(o.Bridge, key)
+	o.Payer.Address, o.Channel = key.Address(), Direct(o.Bridge, key)
 }
 
 func (o *office) cancelAs(key client.Key, direction protocol.Direction, reference string) {
@@ -84,7 +84,7 @@ func TestACopyOfAFileThatWasHandedOverPaysNoRowAgainOnAnotherMachine(t *testing.
 		o.takeOver(gatewaytest.Treasury)
 		o.pay(rows)
 		copied := written(o.t, filepath.Join(o.t.TempDir(), "copy.csv"), string(must.Get(os.ReadFile(o.Path))))
-		options := Options{Bridge: o.Bridge, Path: copied, Rows: must.Get(Load(copied)), Payer: o.Payer, Route: o.Route, Archive: o.t.TempDir(), Say: o.Say}
+		options := Options{Bridge: o.Bridge, Path: copied, Rows: must.Get(Load(copied)), Payer: o.Payer, Channel: o.Channel, Archive: o.t.TempDir(), Say: o.Say}
 		must.NoError(o.t, must.Get(Plan(o.ctx, options)).Pay(o.ctx))
 		o.expectSent(2)
 
@@ -211,5 +211,29 @@ func TestARunOf47ddc915ThatWasStoppedEndsRight(t *testing.T) {
 		o.Options = byKey
 		o.pay(rows)
 		o.expectSent(3)
+	})
+}
+
+func TestAFileStaysOnTheRouteThatItNames(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\n"
+		// One bridge stands for both routes, since every refusal comes before a ledger is asked.
+		base, cedar := o.Bridge.Route, o.Bridge.Route
+		base.Name, cedar.Name, cedar.IsFirst = "base", "cedar", false
+		o.Bridge.Network, o.Bridge.Route = protocol.Network{base, cedar}, base
+		name := func(route string) { o.named = &Payer{clerk.Address(), protocol.Deposits, route} }
+
+		name("cedr")
+		o.refuses(rows, `there is no route "cedr"; the routes are base, cedar`)
+		name("Cedar")
+		o.refuses(rows, "the file's rows take the route cedar, and this run would take base")
+		name("base")
+		o.abandon(rows)
+
+		o.Bridge.Route, o.Payer.Route = cedar, "cedar"
+		name("")
+		o.refuses(rows, "the file's rows take the route base, and this run would take cedar")
+		name("cedar")
+		o.refuses(rows, "shows this file on another route")
 	})
 }

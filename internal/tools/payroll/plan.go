@@ -19,11 +19,11 @@ import (
 
 // Options describe a run.
 type Options struct {
-	Bridge *sending.Client
-	Path   string
-	Rows   []*Row // as Load returned them; the run updates their outcomes
-	Payer  Payer
-	Route  Route
+	Bridge  *sending.Client
+	Path    string
+	Rows    []*Row // as Load returned them; the run updates their outcomes
+	Payer   Payer
+	Channel Channel
 	// NewPayments is the user's word that a row is another payment, even if the payroll has lost a row for its recipient.
 	NewPayments bool
 	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
@@ -82,7 +82,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	}
 	for _, address := range r.Rows[0].named.earlier {
 		for _, direction := range protocol.Directions {
-			if payer := (Payer{address, direction}); payer != r.Payer && !slices.Contains(r.earlier, payer) {
+			if payer := (Payer{address, direction, r.Payer.Route}); payer != r.Payer && !slices.Contains(r.earlier, payer) {
 				r.earlier = append(r.earlier, payer)
 			}
 		}
@@ -137,7 +137,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 
 func isPending(row *Row) bool { return row.Result == Pending && !row.isSetAside }
 
-// CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its route.
+// CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its channel.
 func (r *Run) CheckMeans(ctx context.Context) error {
 	if r.Cost == nil {
 		return nil
@@ -145,7 +145,7 @@ func (r *Run) CheckMeans(ctx context.Context) error {
 	pending := those(r.Rows, isPending)
 	due, _ := Tally(pending)
 	source := r.Bridge.Config().Deployment.Name(r.Payer.Direction.Source())
-	spare := r.Held.Tokens - min(r.Held.Tokens, r.Route.reserve(r.Payer.Direction))
+	spare := r.Held.Tokens - min(r.Held.Tokens, r.Channel.reserve(r.Payer.Direction))
 	if spare < due.Amount {
 		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due.Amount)
 	}
@@ -156,5 +156,5 @@ func (r *Run) CheckMeans(ctx context.Context) error {
 		return refuse("%s has too little coin on %s for the fees and the gas of the unpaid rows: it has %s wei, and their transactions may need %s",
 			r.Payer.Address, source, r.Held.CoinWei, needed)
 	}
-	return r.Route.admit(ctx, r.Payer.Direction, pending, spare)
+	return r.Channel.admit(ctx, r.Payer.Direction, pending, spare)
 }

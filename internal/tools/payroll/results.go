@@ -61,14 +61,14 @@ func (r *Run) results() []byte {
 		if row.Transfer.Valid() {
 			id = row.Transfer.String()
 		}
-		lines.add(row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
+		lines.add(row.Route, row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
 			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail))
 	}
 	for _, row := range r.removed {
-		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
+		lines.add(row.Route, row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
 	}
 	for _, payer := range r.earlier {
-		lines.add(departure{}, "", "", "", "", string(earlierPayer), payer.Address.Hex(), string(payer.Direction), "", "", "")
+		lines.add(payer.Route, departure{}, "", "", "", "", string(earlierPayer), payer.Address.Hex(), string(payer.Direction), "", "", "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()
@@ -83,19 +83,19 @@ type resultLines struct {
 func newResultLines() *resultLines {
 	l := &resultLines{}
 	l.writer = sheet.NewWriter(&l.text)
-	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "left", "final"})
+	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "left", "final", routeColumn})
 	return l
 }
 
-func (l *resultLines) add(d departure, cells ...string) {
+func (l *resultLines) add(route string, d departure, cells ...string) {
 	left, final := d.cells()
-	_ = l.writer.Write(append(cells, left, final))
+	_ = l.writer.Write(append(cells, left, final, route))
 }
 
 func (l *resultLines) addDepartures(rows []*Row) {
 	for _, row := range rows {
 		if d := row.left; d.isKnown() {
-			l.add(d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
+			l.add(d.payer.Route, d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
 				"", "", amountDetail+row.Amount.String())
 		}
 	}
@@ -120,7 +120,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		return nil
 	}
 	result, detail := table.Optional("result"), table.Optional("detail")
-	left, final := table.Optional("left"), table.Optional("final")
+	left, final, route := table.Optional("left"), table.Optional("final"), table.Optional(routeColumn)
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -130,7 +130,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		if err == nil && row.Reference+cell(payerColumn) == "" { // Somebody has added a total.
 			continue
 		}
-		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
+		row.Result, row.Detail, row.Route = Result(line.Cell(result)), line.Cell(detail), line.Cell(route)
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
 			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))

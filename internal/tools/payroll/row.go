@@ -7,6 +7,7 @@ package payroll
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -37,16 +38,27 @@ const (
 // Results lists them all.
 var Results = []Result{Paid, Sent, Pending, Reduced, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
 
-// Payer is what has references of its own: an account, in one direction.
+// Payer is what has references of its own: an account, in one direction of one route.
 type Payer struct {
 	Address   common.Address     `json:"payer,omitzero"`
 	Direction protocol.Direction `json:"direction,omitempty"`
+	Route     string             `json:"route,omitempty"` // empty for the first
 }
 
-func (p Payer) String() string { return fmt.Sprintf("%s (%s)", p.Address, p.Direction) }
+// PayerOn returns an account as a payer on a route.
+func PayerOn(route protocol.Route, account common.Address, direction protocol.Direction) Payer {
+	if route.IsFirst {
+		route.Name = ""
+	}
+	return Payer{account, direction, route.Name}
+}
+
+func (p Payer) String() string {
+	return fmt.Sprintf("%s (%s)", p.Address, path.Join(p.Route, string(p.Direction)))
+}
 
 // opposite is the same account in the other direction.
-func (p Payer) opposite() Payer { return Payer{p.Address, p.Direction.Destination().Outbound()} }
+func (p Payer) opposite() Payer { return Payer{p.Address, p.Direction.Reverse(), p.Route} }
 
 // Row is one payment of a file, and what the ledgers last showed of it.
 type Row struct {

@@ -86,7 +86,7 @@ func TestARowUnderAnotherReferenceIsPaidOnlyByChoice(t *testing.T) {
 }
 
 func TestTheLedgerShowsAChangedReferenceToAMachineWithNoRecord(t *testing.T) {
-	byBothRoutes(t, func(o *office) {
+	byBothChannels(t, func(o *office) {
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\nBEN,6,rent\n") })
 		o.refuses("ANA,5,a\nBEN,6,rent for May\n", "has a row for its recipient, of 6, that the file has lost")
 		must.Get(o.plan("ANA,5,a\nBEN,6,rent\nBEN,7,bonus\n"))

@@ -85,7 +85,7 @@ func departureAt(payer Payer, asOf transfer.AsOf) departure {
 // A gateway keeps its own record. A large file is slow to write, so some of its waiting rows are recorded at the same time.
 func (r *Run) foretell(offered, waiting []*Row) {
 	isNew := func(row *Row) bool { return !row.left.isKnown() }
-	if _, isDirect := r.Route.(direct); !isDirect || !slices.ContainsFunc(offered, isNew) {
+	if _, isDirect := r.Channel.(direct); !isDirect || !slices.ContainsFunc(offered, isNew) {
 		return
 	}
 	for _, row := range those(slices.Concat(offered, waiting[:min(len(waiting), len(r.Rows)/20)]), isNew) {

@@ -155,7 +155,7 @@ func TestNodesWithoutARepairsLogsDoNotPassForHavingLostNothing(t *testing.T) {
 func (o *office) sendUntil(row string, isWanted func(*Row) bool) *Run {
 	run := must.Get(o.plan(row))
 	must.NoError(o.t, run.begin(o.ctx))
-	must.NoError(o.t, run.Route.offer(o.ctx, run.Payer.Direction, run.Rows))
+	must.NoError(o.t, run.Channel.offer(o.ctx, run.Payer.Direction, run.Rows))
 	for !isWanted(run.Rows[0]) {
 		time.Sleep(100 * time.Millisecond)
 		must.NoError(o.t, run.look(o.ctx, run.Rows))

@@ -59,19 +59,19 @@ func inOffice(t *testing.T, test func(*office)) {
 		defer cancel()
 		o.Bridge, o.link = o.Connect()
 		defer o.Bridge.Close()
-		o.Path, o.Payer, o.Route = filepath.Join(t.TempDir(), "wages.csv"), Payer{clerk.Address(), protocol.Deposits}, Direct(o.Bridge, clerk)
+		o.Path, o.Payer, o.Channel = filepath.Join(t.TempDir(), "wages.csv"), Payer{Address: clerk.Address(), Direction: protocol.Deposits}, Direct(o.Bridge, clerk)
 		o.Say, o.Archive = log.New(&o.said, "", 0).Printf, t.TempDir()
 		test(o)
 	})
 }
 
-func byBothRoutes(t *testing.T, test func(*office)) {
+func byBothChannels(t *testing.T, test func(*office)) {
 	t.Parallel()
 	t.Run("direct", func(t *testing.T) { inOffice(t, test) })
 	t.Run("gateway", func(t *testing.T) { inOffice(t, func(o *office) { o.useGateway(1_000); test(o) }) })
 }
 
-// useGateway starts a real gateway whose queue holds so many payments, and makes it the route.
+// useGateway starts a real gateway whose queue holds so many payments, and makes it the channel.
 func (o *office) useGateway(queue int) { o.useGatewayIn(o.t.TempDir(), queue) }
 
 func (o *office) useGatewayIn(folder string, queue int) {
@@ -86,7 +86,7 @@ func (o *office) useGatewayIn(folder string, queue int) {
 	o.wire = wire{o.gateway, o.gateway.Handler()}
 	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: o.wire}}))
 	var err error
-	o.Route, o.Payer.Address, err = Gateway(o.ctx, caller, o.Deployment)
+	o.Channel, o.Payer.Address, err = Gateway(o.ctx, caller, o.Deployment)
 	must.NoError(o.t, err)
 }
 
@@ -106,18 +106,18 @@ func (w wire) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (o *office) plan(rows string) (*Run, error) {
-	if last, is := o.Route.(*gateway); is { // A route serves one run.
-		o.Route = newGateway(last.client, last.account)
+	if last, is := o.Channel.(*gateway); is { // A channel serves one run.
+		o.Channel = newGateway(last.client, last.account)
 	}
 	options := o.Options
 	named := cmp.Or(o.named, &o.Payer)
-	text := []byte("earlier_payer,payer,direction," + header)
+	text := []byte("earlier_payer,payer,direction,route," + header)
 	var earlier string
 	if len(o.earlier) > 0 {
 		earlier = o.earlier[0].Hex()
 	}
 	for line := range strings.Lines(rows) {
-		text = fmt.Appendf(text, "%s,%s,%s,%s", earlier, named.Address, named.Direction, line)
+		text = fmt.Appendf(text, "%s,%s,%s,%s,%s", earlier, named.Address, named.Direction, named.Route, line)
 	}
 	options.Rows = must.Get(Load(written(o.t, o.Path, string(text))))
 	run, err := Plan(o.ctx, options)

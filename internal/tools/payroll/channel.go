@@ -14,11 +14,11 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Route is a way to get rows onto the ledger.
-type Route interface {
-	// reserve is how much of the payer's tokens the route will not spend.
+// Channel is a way to get rows onto the ledger.
+type Channel interface {
+	// reserve is how much of the payer's tokens the channel will not spend.
 	reserve(protocol.Direction) protocol.Amount
-	// admit refuses rows that are over the route's own limits. The payer has so much to spare, which is enough for them alone.
+	// admit refuses rows that are over the channel's own limits. The payer has so much to spare, which is enough for them alone.
 	admit(_ context.Context, _ protocol.Direction, _ []*Row, spare protocol.Amount) error
 	// announce gives rows the Detail that must be on record before they are offered.
 	announce([]*Row)
@@ -34,8 +34,8 @@ type direct struct {
 	key    client.Key
 }
 
-// Direct returns the route of a key. A run that is only planned needs none.
-func Direct(bridge *sending.Client, key client.Key) Route { return direct{bridge, key} }
+// Direct returns the channel of a key. A run that is only planned needs none.
+func Direct(bridge *sending.Client, key client.Key) Channel { return direct{bridge, key} }
 
 func (direct) reserve(protocol.Direction) protocol.Amount { return 0 }
 
