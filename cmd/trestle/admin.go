@@ -35,17 +35,17 @@ func adminCommand() *cobra.Command {
 	c := new(console)
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Pause, resume, change settings and roles, repair, wind down, and move to a successor",
+		Short: "Pause, resume, change settings and roles, repair, wind down, connect and retire routes, and move to a successor",
 		Long: "Each command shows what it would do, and does nothing more unless given --send, --safe-dir or --calldata.\n" +
 			"For a timelocked change, the same command schedules it, and executes it when run again after the timelock.",
 	}
 	flags := command.PersistentFlags()
 	c.where.register(flags)
-	flags.StringVar(&c.only, "only", "", "act on one `ledger`, ashgrove or brindle, not on both")
+	flags.StringVar(&c.only, "only", "", "act on one `ledger` of the route, not on both")
 	flags.BoolVar(&c.send, "send", false, "sign and send the transactions")
 	flags.BoolVar(&c.options.Calldata, "calldata", false, "print the transactions, for a multisig to send")
 	flags.StringVar(&c.options.SafeDir, "safe-dir", "", "write the transactions into this new `folder`, for Safe's Transaction Builder")
-	flags.StringVar(&c.as, "as", "guardian", "the multisig's `role`, admin or guardian, in a cancellation that either may make")
+	flags.StringVar(&c.as, "as", "guardian", "the multisig's `role`, admin or guardian, in a cancellation or a pause (default for a pause: admin)")
 	flags.TimeVar(&c.options.Expires, "expires", time.Time{}, []string{time.RFC3339},
 		"the `time` at which a multisig's transactions expire; a cosigner gives the one that the first run printed")
 	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job; pause does unless given --wait=false")
@@ -57,8 +57,9 @@ func adminCommand() *cobra.Command {
 
 	command.AddCommand(c.roleCommands()...)
 	command.AddCommand(c.recoveryCommands()...)
+	command.AddCommand(c.routeCommands()...)
 	command.AddCommand(
-		c.status(), c.pause(), c.handOver(), c.takeover(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
+		c.onEveryRoute(c.status()), c.onEveryRoute(c.pause()), c.handOver(), c.takeover(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
 		c.task("collect-fees", "Send the fees to the fee recipient; any key will do", cobra.NoArgs,
 			func([]string) (admin.Task, error) { return admin.CollectFees(c.ends), nil }),
 		c.refusal("refuse", "Have the Minter refund deposits to these recipients", true),
@@ -75,6 +76,47 @@ func (c *console) open(command *cobra.Command, _ []string) (err error) {
 		c.ends, err = c.bridge.Select(c.only)
 	}
 	return err
+}
+
+// onEveryRoute makes a subcommand act on the ends of every route, unless --route names one.
+func (c *console) onEveryRoute(command *cobra.Command) *cobra.Command {
+	var unlisted []protocol.Route
+	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
+		if c.options.As, err = parseRole(c.as); err != nil {
+			return err
+		}
+		var opened []routeBridge
+		if opened, unlisted, err = c.where.openAll(command.Context()); err != nil {
+			return err
+		}
+		for _, route := range opened {
+			ends, unknown := route.contracts.Select(c.only)
+			c.ends, err = append(c.ends, ends...), cmp.Or(err, unknown)
+		}
+		if len(c.ends) == 0 {
+			return cmp.Or(err, errors.New("no route's nodes are listed"))
+		}
+		// The home ledger's nodes serve every route, so a route whose own are not listed still has its Vault reached.
+		if home := c.ends[0]; home.Side == protocol.Ashgrove {
+			for _, route := range unlisted {
+				c.ends = append(c.ends, home.For(route))
+			}
+		}
+		unlisted = slices.DeleteFunc(unlisted, func(route protocol.Route) bool {
+			return c.only != "" && c.only != protocol.Brindle.String() && !strings.EqualFold(c.only, route.Name)
+		})
+		return nil
+	}
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		var left error
+		if len(unlisted) > 0 {
+			left = fmt.Errorf("the Minter on %s was left out: list that ledger's nodes in a table [route.NAME] of --config, or name one route with --route",
+				strings.Join(protocol.Network(unlisted).Names(), " and "))
+		}
+		return errors.Join(run(command, args), left)
+	}
+	return command
 }
 
 // task is a subcommand that runs whatever build returns.
@@ -150,7 +192,7 @@ func (c *console) addresses(name, summary string, build func([]common.Address) a
 
 func (c *console) status() *cobra.Command {
 	return &cobra.Command{
-		Use: "status", Short: "Show each end's settings, roles and scheduled changes", Args: cobra.NoArgs, PreRunE: c.open,
+		Use: "status", Short: "Show every route's settings, roles and scheduled changes", Args: cobra.NoArgs, PreRunE: c.open,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return admin.Status(command.Context(), c.ends, command.OutOrStdout())
 		},
@@ -159,10 +201,13 @@ func (c *console) status() *cobra.Command {
 
 func (c *console) pause() *cobra.Command {
 	var command *cobra.Command
-	command = c.task("pause", "Stop deliveries and new transfers, and wait until that is final; a monitor's key will do", cobra.NoArgs,
+	command = c.task("pause", "Stop every route's deliveries and new transfers, and wait until that is final; the guardian's key or a monitor's will do", cobra.NoArgs,
 		func([]string) (admin.Task, error) {
 			// SECURITY: a reorg can drop a pause, and only a command that is still running sends it again.
 			c.options.Wait = c.options.Wait || !command.Flags().Changed("wait")
+			if !command.Flags().Changed("as") {
+				c.options.As = admin.Admin
+			}
 			return admin.Pause(c.ends), nil
 		})
 	return command

@@ -32,7 +32,7 @@ func (c *console) roleCommands() []*cobra.Command {
 				role, err := parseRole(args[0])
 				return admin.Withdraw(c.ends, role), err
 			}),
-		c.cancel(), c.cancelAll(),
+		c.onEveryRoute(c.cancel()), c.onEveryRoute(c.cancelAll()),
 	}
 }
 

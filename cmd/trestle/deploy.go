@@ -12,7 +12,7 @@ func deployCommand() *cobra.Command {
 	var options deploy.Options
 	command := &cobra.Command{
 		Use:   "deploy",
-		Short: "Create the Vault and the Minter from a plan, as a new bridge or a successor, and write the public deployment file",
+		Short: "Create the Vault and the Minter from a plan, as a new bridge, a further route or a successor, and write the public deployment file",
 		Long: "It checks the plan against both ledgers, and sends nothing unless given --send.\n" +
 			"After a crash, run it again: it reads from the ledgers what is left to do. docs/deploying.md describes the plan.",
 		Args: cobra.NoArgs,
@@ -30,7 +30,10 @@ func deployCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&path, "config", "plan.toml", "the plan's TOML `file`")
-	command.Flags().StringVar(&options.File, "out", "deployment.toml", "the `file` to write")
+	command.Flags().StringVar(&options.File, "out", "", "the deployment `file` to write (default deployment.toml, or ROUTE.toml beside --network)")
+	command.Flags().StringVar(&options.Network, "network", "", "the network `file` to add the route to; given a deployment file, it writes network.toml beside that")
+	command.Flags().StringVar(&options.Route, "route", "", "the `name` of the new route's destination")
+	command.MarkFlagsRequiredTogether("network", "route")
 	command.Flags().BoolVar(&options.Send, "send", false, "sign and send the transactions")
 	return command
 }

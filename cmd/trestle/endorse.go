@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +19,9 @@ import (
 
 // endorser holds the flags and connections that endorse's subcommands share.
 type endorser struct {
-	path, only string
-	sign       bool
-	minBlock   transfer.MinBlock
+	path, only, route string
+	sign              bool
+	minBlock          transfer.MinBlock
 
 	config signer.Config
 	bridge admin.Bridge
@@ -36,7 +37,8 @@ func endorseCommand() *cobra.Command {
 			"It sends nothing and may run beside the signer. Give its output to whoever asked for the endorsement.",
 	}
 	command.PersistentFlags().StringVar(&e.path, "config", "signer.toml", "the signer's TOML configuration `file`")
-	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger`, ashgrove or brindle, not for both")
+	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger` of the route, not for both")
+	registerRoute(command.PersistentFlags(), &e.route)
 	command.PersistentFlags().BoolVar(&e.sign, "sign", false, "sign with the signer's key, and print the signatures")
 	registerLeastBlocks(command.PersistentFlags(), &e.minBlock)
 	command.AddCommand(e.handOver(), e.takeover(), e.claims(), e.replace())
@@ -44,25 +46,34 @@ func endorseCommand() *cobra.Command {
 }
 
 func (e *endorser) open(*cobra.Command, []string) error {
-	return e.openWith(func(path string) (protocol.Deployment, error) {
-		route, err := configfile.LoadRoute(path, "")
-		return route.Deployment, err
-	})
+	return e.openWith(configfile.LoadNetwork)
 }
 
-// openWith connects to the bridge that load returns, given the path of the signer's own deployment file.
-func (e *endorser) openWith(load func(path string) (protocol.Deployment, error)) (err error) {
+// openWith connects to a route of the network that load returns, given the path of the signer's own network or deployment file.
+func (e *endorser) openWith(load func(path string) (protocol.Network, error)) (err error) {
 	if e.config, err = signer.LoadConfig(e.path); err != nil {
 		return err
 	}
-	deployment, err := load(e.config.Deployment)
+	network, err := load(e.config.Deployment)
 	if err != nil {
 		return err
 	}
-	e.bridge = admin.NewBridge(deployment,
-		ethrpc.DialQuorum(deployment.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.DialQuorum(deployment.Brindle.ChainID, e.config.Brindle.URLs...))
+	route, err := network.Route(e.route)
+	if err != nil {
+		return usageError(err)
+	}
+	served, err := e.config.Routes.Served(network, e.config.Brindle)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(served, func(one configfile.Served[signer.NodeConfig]) bool { return one.Name == route.Name })
+	if i < 0 {
+		return fmt.Errorf("%s has no table [route.%s], so this signer does not serve that route; name another with --route", e.path, route.Name)
+	}
+	e.bridge = admin.NewBridge(network, route,
+		ethrpc.DialQuorum(route.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.DialQuorum(route.Brindle.ChainID, served[i].Table.URLs...))
 	// The nodes are held to the limit at which the signer itself abstains.
-	for side, nodes := range [...]signer.NodeConfig{e.config.Ashgrove, e.config.Brindle} {
+	for side, nodes := range [...]signer.NodeConfig{e.config.Ashgrove, served[i].Table} {
 		e.bridge[side].Fresh = audit.Bounds{MaxAge: nodes.MaxHeadAge.Duration, MinBlock: e.minBlock[side]}
 	}
 	if e.ends, err = e.bridge.Select(e.only); err != nil {
@@ -89,7 +100,7 @@ func (e *endorser) handOver() *cobra.Command {
 				fmt.Fprintln(command.OutOrStdout(), note)
 			}
 			if e.sign && !move.IsInUse() {
-				return errors.New("this signer would stop at the handover: first make the successor's file its deployment, and restart it")
+				return errors.New("this signer would stop at the handover: first make the successor's file its route's deployment, and restart it")
 			}
 			return e.endorse(command, statements)
 		},
@@ -145,7 +156,7 @@ func (e *endorser) replace() *cobra.Command {
 func (e *endorser) endorse(command *cobra.Command, statements []admin.Statement) error {
 	out := command.OutOrStdout()
 	for _, statement := range statements {
-		fmt.Fprintf(out, "%s: %s, as of %s\n", statement.Side, statement.Summary, statement.AsOf)
+		fmt.Fprintf(out, "%s: %s, as of %s\n", e.bridge[statement.Side], statement.Summary, statement.AsOf)
 	}
 	switch {
 	case len(statements) == 0:
@@ -164,7 +175,7 @@ func (e *endorser) endorse(command *cobra.Command, statements []admin.Statement)
 		if signature, err = statement.Sign(key); err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "%s endorses that on %s: %#x\n", key.Address(), statement.Side, signature[:])
+		fmt.Fprintf(out, "%s endorses that on %s: %#x\n", key.Address(), e.bridge[statement.Side], signature[:])
 	}
 	return nil
 }

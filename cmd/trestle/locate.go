@@ -101,10 +101,13 @@ func (f *bridgeFlags) dial(config client.Config, name string) (routeBridge, erro
 		return routeBridge{}, usageError(err)
 	}
 	route, _ := f.network.Route(name) // On has found it.
-	contracts := admin.NewBridge(route.Deployment,
+	contracts := admin.NewBridge(f.network, route,
 		ethrpc.DialQuorum(route.Ashgrove.ChainID, config.Ashgrove.URLs...), ethrpc.DialQuorum(route.Brindle.ChainID, config.Brindle.URLs...))
 	for side, nodes := range []client.NodeConfig{config.Ashgrove, config.Brindle} {
 		contracts[side].Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, nodes.MaxHeadAge.Duration), MinBlock: f.minBlock[side]}
+	}
+	if f.route == "" && !route.IsFirst { // --min-block is of the route that is named, or else of the first.
+		contracts[protocol.Brindle].Fresh.MinBlock = 0
 	}
 	return routeBridge{route, contracts}, nil
 }

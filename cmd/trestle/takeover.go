@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +49,7 @@ func (e *endorser) takeover() *cobra.Command {
 		Use: "takeover TAKEOVER.toml", Short: "Attest that a bridge of version 1 is drained, and that the one which takes it over is genuine",
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) error {
-			return e.openWith(func(own string) (protocol.Deployment, error) { return loadTakeover(args[0], own) })
+			return e.openWith(func(own string) (protocol.Network, error) { return loadTakeover(args[0], own, e.route) })
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			takeover, err := audit.takeover(e.bridge)
@@ -69,17 +70,22 @@ func (e *endorser) takeover() *cobra.Command {
 	return command
 }
 
-// loadTakeover reads a takeover's file. The signer's own must be that of the old bridge, or already the new one's.
-func loadTakeover(path, ownPath string) (protocol.Deployment, error) {
-	own, err := configfile.LoadRoute(ownPath, "")
-	if err != nil && !errors.Is(err, protocol.ErrVersion1) {
-		return own.Deployment, err
+// loadTakeover returns the signer's own network with a takeover's file for one route. That must be the old bridge, or already the new one.
+func loadTakeover(path, ownPath, route string) (protocol.Network, error) {
+	network, err := configfile.LoadNetwork(ownPath)
+	if err != nil && (network == nil || !errors.Is(err, protocol.ErrVersion1)) {
+		return nil, err
+	}
+	own, err := network.Route(route)
+	if err != nil {
+		return nil, usageError(err)
 	}
 	takeover, err := configfile.LoadDeployment(path)
 	if old, _ := takeover.TakenOver(); err == nil && own.Identity() != old.Identity() && own.Identity() != takeover.Identity() {
 		err = fmt.Errorf("%s does not take over the bridge in %s, which is this signer's", path, ownPath)
 	}
-	return takeover, err
+	network[slices.Index(network.Names(), own.Name)].Deployment = takeover
+	return network, err
 }
 
 // auditFile is the value of --audit.

@@ -24,11 +24,11 @@ func TestASignerEndorsesOnlyTheTakeoverOfItsOwnBridge(t *testing.T) {
 	old, other := file(protocol.End{Bridge: common.Address{1}}), file(protocol.End{Bridge: common.Address{2}})
 	takeover := file(protocol.End{Version1: common.Address{1}, Bridge: common.Address{3}, Inbox: common.Address{4}, Custodian: common.Address{5}})
 	for _, own := range []string{old, takeover} {
-		if _, err := loadTakeover(takeover, own); err != nil {
+		if _, err := loadTakeover(takeover, own, ""); err != nil {
 			t.Error(err)
 		}
 	}
-	if _, err := loadTakeover(takeover, other); err == nil || !strings.Contains(err.Error(), "does not take over") {
+	if _, err := loadTakeover(takeover, other, ""); err == nil || !strings.Contains(err.Error(), "does not take over") {
 		t.Errorf("another bridge's signer gets %v", err)
 	}
 }

@@ -48,7 +48,7 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 			a.running.Go(func() { nodes.Watch(ctx, func() {}) })
 			return nodes
 		}
-		bridges = append(bridges, admin.NewBridge(route.Deployment(), dial(protocol.Ashgrove), dial(protocol.Brindle)))
+		bridges = append(bridges, admin.NewBridge(nil, route.Route(), dial(protocol.Ashgrove), dial(protocol.Brindle)))
 	}
 	rotation := admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}}
 	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, ReplacePending: true, Wait: true}

@@ -33,9 +33,15 @@ func (f NetworkFile) Validate() error {
 	return nil
 }
 
+// ListsRoutes reports whether a file is a network file.
+func ListsRoutes(path string) bool {
+	_, found := peek(path)["route"]
+	return found
+}
+
 // LoadNetwork reads a network file and the deployment files that it lists. A deployment file is a network of one route.
 func LoadNetwork(path string) (protocol.Network, error) {
-	if _, listsRoutes := peek(path)["route"]; !listsRoutes {
+	if !ListsRoutes(path) {
 		deployment, err := LoadDeployment(path)
 		return protocol.Network{protocol.OnlyRoute(deployment)}, err
 	}

@@ -146,7 +146,7 @@ func (o Options) show(proposal Proposal) {
 		o.say("To do%s:", asOf(proposal.premises...))
 	}
 	for _, call := range proposal.Calls {
-		o.say("%s: %s", call.Contract.Side, call.Summary)
+		o.say("%s: %s", call.Contract, call.Summary)
 		if call.timelock != nil {
 			o.say("  timelocked as %s: %s", call.ID(), call.timelock)
 		}

@@ -44,7 +44,7 @@ func (p *packer) pack(calls []Call) (commands []command, _ error) {
 			err = fmt.Errorf("the role is held by %s, which may only pause, cancel, and give the role to an executor: see docs/runbooks/roles.md", holder)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %s: %w", call.Contract.Side, call.Summary, err)
+			return nil, fmt.Errorf("%s: %s: %w", call.Contract, call.Summary, err)
 		}
 		last := len(commands) - 1
 		if size += callOverhead + len(call.Data); last >= 0 && holder.IsExecutor && (size <= commandBytes || call.part != 0) &&

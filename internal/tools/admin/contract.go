@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,9 +26,26 @@ type Contract struct {
 	Nodes *ethrpc.Quorum
 	// Fresh says which blocks a command may conclude anything from. A call that it sends raises MinBlock.
 	Fresh audit.Bounds
+	// Route and Network name the ledger and the other routes. They may be zero for a bridge that is alone.
+	Route   protocol.Route
+	Network protocol.Network
 
 	// costs, if set, saves measuring them, which takes dialled nodes.
 	costs *deploy.Costs
+}
+
+// String names the ledger. On a home ledger with several routes, it names the route too.
+func (c *Contract) String() string {
+	name := cmp.Or(c.Route.Ledger(c.Side), c.Side.String())
+	if c.Side == protocol.Ashgrove && len(c.Network) > 1 {
+		return name + "/" + c.Route.Name
+	}
+	return name
+}
+
+// For returns another route's Vault, through the nodes of this one.
+func (c *Contract) For(route protocol.Route) *Contract {
+	return &Contract{Side: protocol.Ashgrove, End: route.Ashgrove, Nodes: c.Nodes, Fresh: c.Fresh, Route: route, Network: c.Network}
 }
 
 // idleAbove is the limit on a head's age above which a ledger is taken to make blocks only for transactions.
@@ -47,19 +65,21 @@ func (c *Contract) deployed() deploy.Contract {
 // so that a change to both ledgers leaves them out of step for only one of Brindle's blocks.
 type Bridge [2]*Contract
 
-// NewBridge connects to a deployment through each ledger's nodes.
-func NewBridge(deployment protocol.Deployment, ashgrove, brindle *ethrpc.Quorum) Bridge {
+// NewBridge connects to one of a network's routes through each ledger's nodes.
+func NewBridge(network protocol.Network, route protocol.Route, ashgrove, brindle *ethrpc.Quorum) Bridge {
 	return Bridge{
-		{Side: protocol.Ashgrove, End: deployment.Ashgrove, Nodes: ashgrove},
-		{Side: protocol.Brindle, End: deployment.Brindle, Nodes: brindle},
+		{Side: protocol.Ashgrove, End: route.Ashgrove, Nodes: ashgrove, Route: route, Network: network},
+		{Side: protocol.Brindle, End: route.Brindle, Nodes: brindle, Route: route, Network: network},
 	}
 }
 
-// Select returns the contract on the named ledger, or both contracts if the name is empty.
+// Select returns the contract on a ledger, which has its own name or its side's, or both contracts if the name is empty.
 func (b Bridge) Select(name string) ([]*Contract, error) {
-	selected := slices.DeleteFunc(b[:], func(c *Contract) bool { return name != "" && name != c.Side.String() })
-	if len(selected) == 0 {
-		return nil, fmt.Errorf("%q is not a ledger: say ashgrove or brindle", name)
+	selected := slices.DeleteFunc(b[:], func(c *Contract) bool {
+		return name != "" && name != c.Side.String() && !strings.EqualFold(name, c.Route.Ledger(c.Side))
+	})
+	if route := b[0].Route; len(selected) == 0 {
+		return nil, fmt.Errorf("%q is not a ledger: say %s or %s", name, cmp.Or(route.Home, "ashgrove"), cmp.Or(route.Name, "brindle"))
 	}
 	return selected, nil
 }
@@ -95,8 +115,9 @@ type viewBatch struct {
 	err      error
 
 	// These are read on demand, and once.
-	knownRoles *bindings.IGovernanceStatus
-	holders    map[common.Address]roleHolder
+	knownFeatures *bridge.Features
+	knownRoles    *bindings.IGovernanceStatus
+	holders       map[common.Address]roleHolder
 }
 
 // read starts a viewBatch at the newest block, if that is within the contract's bounds.
@@ -174,6 +195,17 @@ func (r *viewBatch) roles() bindings.IGovernanceStatus {
 	return *r.knownRoles
 }
 
+// features reads what the end in service can do, and its switches.
+func (r *viewBatch) features() bridge.Features {
+	if r.knownFeatures == nil {
+		if r.knownFeatures = new(bridge.Features); r.err == nil {
+			*r.knownFeatures, r.err = r.branch.Features(r.ctx, r.status, r.head.Hash)
+			r.err = r.contract.wrap(r.err)
+		}
+	}
+	return *r.knownFeatures
+}
+
 func (r *viewBatch) timelockLength() uint64 {
 	return uint64(view(r, r.governance(), governance.PackTimelock(), governance.UnpackTimelock))
 }
@@ -231,5 +263,5 @@ func (c *Contract) wrap(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", c.Side, err)
+	return fmt.Errorf("%s: %w", c, err)
 }

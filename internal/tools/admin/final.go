@@ -71,10 +71,10 @@ func (s *sender) awaitPremises(ctx context.Context, proposal Proposal) (replaced
 				}
 			}
 			if !said {
-				s.say("%s: waiting until block %d is final.", contract.Side, number)
+				s.say("%s: waiting until block %d is final.", contract, number)
 			}
 			if s.explain(contract, r.err); !service.Sleep(ctx, pollEvery) {
-				return false, fmt.Errorf("%s: block %d is not final yet: %w", contract.Side, number, ctx.Err())
+				return false, fmt.Errorf("%s: block %d is not final yet: %w", contract, number, ctx.Err())
 			}
 		}
 	}

@@ -90,7 +90,8 @@ func (m Move) IsInUse() bool {
 // successor returns the same ledgers by the successor's file, which works both before and after a handover.
 func (m Move) successor() (next Bridge) {
 	for side, old := range m.From {
-		next[side] = &Contract{Side: old.Side, End: m.To.End(old.Side), Nodes: old.Nodes, Fresh: old.Fresh}
+		next[side] = new(*old)
+		next[side].End = m.To.End(old.Side)
 	}
 	return next
 }
@@ -117,7 +118,7 @@ func (m Move) readVerified(ctx context.Context, successor Bridge) (ends [2]*view
 		if err := cmp.Or(pair[side].VerifyCode(ctx, ends[side].head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
 			return ends, nil, old.wrap(fmt.Errorf("the successor: %w", err))
 		}
-		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code%s.", old.Side, m.To.End(old.Side).Bridge, ends[side].describeNewSlot()))
+		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code%s.", old, m.To.End(old.Side).Bridge, ends[side].describeNewSlot()))
 		if ends[side].err != nil {
 			return ends, nil, ends[side].err
 		}

@@ -66,7 +66,7 @@ func (tx *pendingTx) name() string {
 }
 
 func (tx *pendingTx) wrap(err error) error {
-	return fmt.Errorf("%s: %s: %w", tx.contract().Side, tx.summary(), err)
+	return fmt.Errorf("%s: %s: %w", tx.contract(), tx.summary(), err)
 }
 
 func (tx *pendingTx) unconfirmed(why error) error {
@@ -113,7 +113,7 @@ func (s *sender) job(tx *pendingTx) txmgr.Job {
 		},
 		Trouble: func(why error) {
 			if _, isBlocked := errors.AsType[*txmgr.BlockedError](why); isBlocked { // The operator can act on this, so it is said at once.
-				s.say("Still trying: %s: %v", contract.Side, why)
+				s.say("Still trying: %s: %v", contract, why)
 			} else {
 				s.explain(contract, why)
 			}
@@ -148,6 +148,8 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 			return nil
 		case revert.Name == "HistoryMoved":
 			return fmt.Errorf("not made%s: %w. See `trestle admin status`, and run this again if it is still wanted", asOf(at), errHistoryMoved)
+		case revert.Name == "NotMonitor":
+			return fmt.Errorf("that takes a monitor's key or the admin's, or the guardian's unless the ends are of commit 47ddc915 or before: %w", revert)
 		case isGap || errors.Is(err, txmgr.ErrNonceTaken):
 			// SECURITY: without an executor, nothing would refuse a second copy.
 			if tx.lostNonces++; tx.lostNonces == maxNonces || !tx.holder.IsExecutor && !tx.isPause() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -61,12 +62,16 @@ type Task func(context.Context) (Proposal, error)
 
 // join adds what each ledger's own task proposes. It returns why any is missing.
 func (p *Proposal) join(ctx context.Context) (unread error) {
-	for _, task := range p.apart {
-		part, err := task(ctx)
-		p.Notes, p.Calls, p.premises = append(p.Notes, part.Notes...), append(p.Calls, part.Calls...), append(p.premises, part.premises...)
-		unread = errors.Join(unread, err)
+	parts, failures := make([]Proposal, len(p.apart)), make([]error, len(p.apart))
+	var reading sync.WaitGroup
+	for i, task := range p.apart {
+		reading.Go(func() { parts[i], failures[i] = task(ctx) })
 	}
-	return unread
+	reading.Wait()
+	for _, part := range parts {
+		p.Notes, p.Calls, p.premises = append(p.Notes, part.Notes...), append(p.Calls, part.Calls...), append(p.premises, part.premises...)
+	}
+	return errors.Join(failures...)
 }
 
 type premise struct {
@@ -75,7 +80,7 @@ type premise struct {
 }
 
 func (p premise) String() string {
-	return fmt.Sprintf("%s block %d of %s", p.contract.Side, p.block.Number, formatTime(p.block.Time))
+	return fmt.Sprintf("%s block %d of %s", p.contract, p.block.Number, formatTime(p.block.Time))
 }
 
 // asOf names the blocks of which something is true, as the end of a sentence.

@@ -41,7 +41,7 @@ func (p Repair) Check(ctx context.Context) (string, error) {
 	timelocked := slices.DeleteFunc(proposal.Calls, func(call Call) bool { return call.timelock == nil })
 	for _, call := range timelocked {
 		if !call.timelock.pending() {
-			mismatches = append(mismatches, fmt.Errorf("%s: the plan's call %s is not scheduled", call.Contract.Side, call.ID()))
+			mismatches = append(mismatches, fmt.Errorf("%s: the plan's call %s is not scheduled", call.Contract, call.ID()))
 		}
 	}
 	if len(mismatches) > 0 {
@@ -175,7 +175,7 @@ func readPaused(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
 		if r := contract.read(ctx); r.err != nil {
 			return nil, r.err
 		} else if !r.status.Paused {
-			return nil, fmt.Errorf("%s is not paused%s: run `trestle admin pause` first", contract.Side, asOf(r.premise()))
+			return nil, fmt.Errorf("%s is not paused%s: run `trestle admin pause` first", contract, asOf(r.premise()))
 		}
 	}
 	snapshot, err := bridge.audit(ctx)
@@ -196,7 +196,7 @@ func readPaused(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
 func describe(contract *Contract, inbox *history.InboxResult) (lines []string) {
 	for number, lane := range inbox.Lanes {
 		if lane.Sound() {
-			lines = append(lines, fmt.Sprintf("%s lane %d: in order at entry %d, with %s due", contract.Side, number, lane.Cursor.Count, lane.InFlight))
+			lines = append(lines, fmt.Sprintf("%s lane %d: in order at entry %d, with %s due", contract, number, lane.Cursor.Count, lane.InFlight))
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("%s lane %d: move the cursor from entry %d to %d, mark %d later entries void, leave %s due",

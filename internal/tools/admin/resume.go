@@ -102,7 +102,7 @@ func (s *resumption) checkSamePause(r *viewBatch) error {
 	}
 	began, err := r.branch.RPC.HeaderByNumber(r.ctx, max(r.status.LastPause.PausedAt, r.contract.DeployedAt))
 	if err == nil && !isAsAtFirst(s.pauses, r.contract, pause{r.status.LastPause.Id, began.Hash}) {
-		err = fmt.Errorf("%s has been paused again since this command began: find out why, and then run this again", r.contract.Side)
+		err = fmt.Errorf("%s has been paused again since this command began: find out why, and then run this again", r.contract)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -24,17 +25,18 @@ type sender struct {
 	mu        sync.Mutex
 	accounts  map[accountKey]*txmgr.Account
 	explained map[*Contract]time.Time
-	written   transfer.MinBlock
+	written   map[*Contract]uint64
 }
 
+// accountKey has all routes share the key's nonces on the home ledger, where one's pause would otherwise replace another's.
 type accountKey struct {
-	contract *Contract
+	chainID  uint64
 	isUrgent bool
 }
 
 func newSender(options Options) *sender {
 	options.Out = &lockedWriter{to: options.Out}
-	return &sender{Options: options, accounts: map[accountKey]*txmgr.Account{}, explained: map[*Contract]time.Time{}}
+	return &sender{Options: options, accounts: map[accountKey]*txmgr.Account{}, explained: map[*Contract]time.Time{}, written: map[*Contract]uint64{}}
 }
 
 type lockedWriter struct {
@@ -51,9 +53,9 @@ func (w *lockedWriter) Write(text []byte) (int, error) {
 func (s *sender) account(tx *pendingTx) *txmgr.Account {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := accountKey{tx.contract(), tx.isUrgent()}
+	key := accountKey{tx.contract().ChainID, tx.isUrgent()}
 	if s.accounts[key] == nil {
-		s.accounts[key] = txmgr.NewAccount(tx.nodes(), key.contract.ChainID, s.Key, s.MaxFeeGwei)
+		s.accounts[key] = txmgr.NewAccount(tx.nodes(), key.chainID, s.Key, s.MaxFeeGwei)
 	}
 	return s.accounts[key]
 }
@@ -64,7 +66,7 @@ func (s *sender) explain(contract *Contract, why error) {
 	defer s.mu.Unlock()
 	if why != nil && time.Since(s.explained[contract]) > time.Minute {
 		s.explained[contract] = time.Now()
-		s.say("Still trying: %s: %s", contract.Side, strings.TrimPrefix(why.Error(), contract.Side.String()+": "))
+		s.say("Still trying: %s: %s", contract, strings.TrimPrefix(why.Error(), contract.String()+": "))
 	}
 }
 
@@ -72,14 +74,22 @@ func (s *sender) explain(contract *Contract, why error) {
 func (s *sender) noteWritten(contract *Contract, block uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.written[contract.Side] = block; block != 0 {
+	if s.written[contract] = block; block != 0 {
 		contract.Fresh.MinBlock = block
 	}
 }
 
+// sayMinBlock is silent after calls on several destinations, since the flag has room for one.
 func (s *sender) sayMinBlock() {
-	if s.written != (transfer.MinBlock{}) {
-		s.say("A command that is given --min-block %s sees these calls.", s.written)
+	var least transfer.MinBlock
+	for contract, block := range s.written {
+		if contract.Side == protocol.Brindle && least[protocol.Brindle] != 0 {
+			return
+		}
+		least[contract.Side] = max(least[contract.Side], block)
+	}
+	if least != (transfer.MinBlock{}) {
+		s.say("A command that is given --min-block %s sees these calls.", least)
 	}
 }
 
@@ -187,11 +197,11 @@ func (s *sender) advance(ctx context.Context, tx *pendingTx, untilFinal bool) (i
 		return false, errMisdirected
 	case block == tx.block:
 	case block == 0:
-		s.say("%s: block %d is gone, and with it the call to %s", contract.Side, tx.block, tx.summary())
+		s.say("%s: block %d is gone, and with it the call to %s", contract, tx.block, tx.summary())
 		s.noteWritten(contract, 0)
 	default:
 		for _, call := range tx.calls {
-			s.say("%s: done in block %d, %s: %s", contract.Side, block, tx.name(), call.Summary)
+			s.say("%s: done in block %d, %s: %s", contract, block, tx.name(), call.Summary)
 		}
 		s.noteWritten(contract, block)
 	}

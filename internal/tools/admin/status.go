@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,24 +19,26 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Status prints each ledger's settings, roles and scheduled changes. A ledger that cannot be read does not hide the other.
+// Status prints each ledger's settings, roles and scheduled changes. A ledger that cannot be read does not hide the others.
 func Status(ctx context.Context, contracts []*Contract, out io.Writer) error {
 	texts, failures := make([]string, len(contracts)), make([]error, len(contracts))
-	var read [len(protocol.Sides)]*bridge.Status
+	read := make([]*bridge.Status, len(contracts))
 	tasks := make([]ethrpc.Task, len(contracts))
 	for i, contract := range contracts {
 		tasks[i] = func(ctx context.Context) error {
 			r := contract.read(ctx)
 			if texts[i], failures[i] = r.describe(); failures[i] == nil {
-				read[contract.Side] = &r.status
+				read[i] = &r.status
 			}
 			return nil
 		}
 	}
 	err := contracts[0].Nodes.Parallel(ctx, tasks...)
-	fmt.Fprint(out, strings.Join(texts, ""))
-	if a, b := read[protocol.Ashgrove], read[protocol.Brindle]; a != nil && b != nil {
-		fmt.Fprintln(out, protocol.DescribeExposure(a.Caps(), b.Caps()))
+	for i, contract := range contracts {
+		fmt.Fprint(out, texts[i])
+		if i > 0 && contract.Side == protocol.Brindle && contracts[i-1].Side == protocol.Ashgrove && read[i-1] != nil && read[i] != nil {
+			fmt.Fprintln(out, protocol.DescribeExposure(read[i-1].Caps(), read[i].Caps()))
+		}
 	}
 	return errors.Join(append(failures, err)...)
 }
@@ -44,12 +47,12 @@ func (r *viewBatch) describe() (string, error) {
 	if r.err != nil {
 		return "", r.err
 	}
-	lines := slices.Concat(r.describeContracts(), r.describeSettings(), r.describeRoles())
+	lines := slices.Concat(r.describeContracts(), r.describeSettings(), r.describeFeatures(), r.describeRoles())
 	if r.err != nil {
 		return "", r.err
 	}
 	return fmt.Sprintf("%s: %s, epoch %d, at block %d of %s\n%s\n",
-		r.contract.Side, r.describeState(), r.status.Epoch, r.head.Number, formatTime(r.head.Time), strings.Join(lines, "\n")), nil
+		r.contract, r.describeState(), r.status.Epoch, r.head.Number, formatTime(r.head.Time), strings.Join(lines, "\n")), nil
 }
 
 func line(label, format string, args ...any) string {
@@ -65,6 +68,9 @@ func (r *viewBatch) describeState() string {
 		states = append(states, "waiting for its predecessor to hand over")
 	} else if !r.status.Paused {
 		states = append(states, "running")
+	}
+	if r.features().DepositsClosed {
+		states = append(states, "closed to deposits")
 	}
 	if r.status.WindingDown {
 		states = append(states, "winding down")
@@ -127,6 +133,31 @@ func (r *viewBatch) describeSettings() []string {
 	return lines
 }
 
+func (r *viewBatch) describeFeatures() []string {
+	features := r.features()
+	var lacking []string
+	for _, feature := range bridge.AllFeatures {
+		if !features.Has(feature) {
+			lacking = append(lacking, string(feature))
+		}
+	}
+	switch {
+	case lacking != nil:
+		return []string{line("lacks", "%s, until it moves", strings.Join(lacking, "; "))}
+	case r.contract.Side == protocol.Brindle:
+		return []string{line("onward burns", "%s", map[bool]string{true: "open", false: "closed, until `trestle admin open-onward`"}[features.OnwardOpen])}
+	}
+	lines := []string{line("forwarder", "%s", features.Parts.Forwarder)}
+	for _, to := range r.contract.Network {
+		if to.Name != r.contract.Route.Name {
+			inbox := r.inboxTo(to)
+			known := map[common.Address]string{to.Ashgrove.Inbox: "connected", {}: "not connected, until `trestle admin connect`"}
+			lines = append(lines, line("onward", "to %s: %s", to.Name, cmp.Or(known[inbox], fmt.Sprintf("WARNING: through %s, which is not that route's Inbox", inbox))))
+		}
+	}
+	return lines
+}
+
 func (r *viewBatch) describeRoles() []string {
 	roles := r.roles()
 	lines := []string{
@@ -158,7 +189,7 @@ func (r *viewBatch) describeRoles() []string {
 // log unreadable, so the change is still listed by its function, which the state has.
 func (r *viewBatch) describeChange(ctx context.Context, change bindings.IGovernanceChange) string {
 	function, target := functionOf(change), ""
-	own := []common.Address{r.endpoint(), r.governance(), r.contract.Inbox, r.contract.Custodian}
+	own := []common.Address{r.endpoint(), r.governance(), r.contract.Inbox, r.contract.Custodian, r.contract.Forwarder}
 	if !slices.Contains(own, change.Target) {
 		target = fmt.Sprintf(", on another contract, %s", change.Target)
 	}

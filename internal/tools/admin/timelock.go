@@ -92,7 +92,7 @@ func (s *sender) awaitTimelock(ctx context.Context, call Call) error {
 		switch {
 		case r.err == nil && r.head.Number < contract.Fresh.MinBlock: // It has yet to show the call that scheduled it.
 		case r.err == nil && !state.pending():
-			return fmt.Errorf("%s: change %s was cancelled, executed or lost in a reorg%s: run this again", contract.Side, call.ID(), asOf(r.premise()))
+			return fmt.Errorf("%s: change %s was cancelled, executed or lost in a reorg%s: run this again", contract, call.ID(), asOf(r.premise()))
 		case r.err == nil && state.ready():
 			return nil
 		case r.err == nil && contract.isOverdue(state) && time.Since(nudged) >= nudgeEvery:

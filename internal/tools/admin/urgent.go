@@ -17,7 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/service"
 )
 
-// Pause pauses the contracts, whatever their nodes show. A monitor's key can send it too.
+// Pause pauses the contracts, whatever their nodes show. A monitor's key or the guardian's can send it too.
 func Pause(contracts []*Contract) Task {
 	return apart(contracts, func(ctx context.Context, contract *Contract) (Proposal, error) {
 		r := contract.readAnyNode(ctx)
@@ -30,7 +30,7 @@ func Pause(contracts []*Contract) Task {
 			return Proposal{}, r.err
 		}
 		if !slices.Contains(contract.Ends(), r.endpoint()) {
-			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: %v.", contract.Side, bridge.MovedError{InService: r.endpoint()})}
+			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: %v.", contract, bridge.MovedError{InService: r.endpoint()})}
 		}
 		return proposal, nil
 	})
@@ -38,8 +38,20 @@ func Pause(contracts []*Contract) Task {
 
 func (r *viewBatch) pause(end bridge.Status, summary string) Call {
 	call := urgent(r.immediate(end.Contracts.Endpoint, endpoint.PackPause(), "%s", summary))
+	if end.Contracts.Endpoint == r.endpoint() && r.letsGuardianPause() {
+		call.by = append(call.by, r.holder(Guardian))
+	}
 	call.pauseAgain = endpoint.PackPauseUnlessResumed(end.LastPause.ResumedAt)
 	return call
+}
+
+// letsGuardianPause reports whether the end is newer than those of commit 47ddc915. No failure to tell may hold up a pause.
+func (r *viewBatch) letsGuardianPause() bool {
+	if r.err != nil {
+		return false
+	}
+	parts, err := bridge.PartsOf(r.ctx, r.branch.RPC, r.endpoint(), r.head.Hash)
+	return err != nil || parts != bindings.Parts{}
 }
 
 var errMisdirected = errors.New("it went to a contract that most nodes do not show in service")
@@ -69,7 +81,7 @@ func Cancel(contracts []*Contract, id common.Hash) Task {
 			return []Call{r.cancellation(governance.PackCancel(id), "cancel change %s", id)}
 		})
 		if err == nil && len(proposal.Calls) == 0 {
-			proposal.Notes = []string{contract.Side.String() + ": that change is not scheduled up to the block below. " +
+			proposal.Notes = []string{contract.String() + ": that change is not scheduled up to the block below. " +
 				"If it is newer, add --min-block, or use cancel-all, which always sends."}
 		}
 		return proposal, err

@@ -18,9 +18,11 @@ import (
 
 // Options control what Run does with a plan.
 type Options struct {
-	File string // where the public deployment file goes
-	Send bool   // without it, Run checks everything and sends nothing
-	Out  io.Writer
+	File string // where the public deployment file goes, or empty for the usual place
+	// Network, if set, is a network or deployment file. Run adds the bridge to that network, as the route of this name.
+	Network, Route string
+	Send           bool // without it, Run checks everything and sends nothing
+	Out            io.Writer
 }
 
 // Run deploys whichever contracts are missing, so it is idempotent. It writes the file only once all have the
@@ -40,6 +42,11 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 		return err
 	}
 	deployment := protocol.Deployment{Ashgrove: deployers[0].local, Brindle: deployers[1].local}
+	options.File = options.deploymentFile()
+	listing, err := planListing(options, plan, deployment)
+	if err != nil {
+		return err
+	}
 	written, hasFile, err := readOwnFile(options.File, deployment)
 	if err != nil {
 		return err
@@ -86,7 +93,7 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 		}
 	}
 	fmt.Fprintf(options.Out, "%s says where the bridge is. It holds no secret: give it to every operator and user.\n", options.File)
-	return nil
+	return listing.write(options)
 }
 
 // readOwnFile returns the file that an earlier run wrote, if any.
