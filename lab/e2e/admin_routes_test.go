@@ -58,9 +58,10 @@ func TestARouteIsAddedConnectedRetiredAndPausedWithTheOthers(t *testing.T) {
 		return w.trestle(append([]string{"admin", "--config", config, "--keystore", w.net.Keystore(key), "--password-file", w.net.PasswordFile()}, args...)...)
 	}
 	w.must(os.WriteFile(config, []byte(nodes), 0o600))
-	admin(network.AdminKey, "status").Expect(1, "to elm: not connected", "to brindle: not connected", "the Minter on elm was left out")
+	// The first route's Forwarder knows that ledger by the lab's own route to it.
+	admin(network.AdminKey, "status").Expect(1, "to elm: WARNING", "to brindle: not connected", "the Minter on elm was left out")
 	w.must(os.WriteFile(config, fmt.Appendf(nil, "%sroute.elm.urls = [%q]\n", nodes, cedar.Validators(protocol.Brindle)[0].URL()), 0o600))
-	admin(network.AdminKey, "connect", "--route", "oak").Expect(2, "the routes are brindle, elm")
+	admin(network.AdminKey, "connect", "--route", "oak").Expect(64, "the routes are brindle, elm")
 	admin(network.AdminKey, "connect", "--route", "elm", "--send", "--wait").Expect(0, "ashgrove/brindle: done", "ashgrove/elm: done")
 	admin(network.AdminKey, "close-deposits", "--route", "elm", "--send").Expect(0, "take no more deposits")
 	admin(network.AdminKey, "status").Expect(0, "to elm: connected", "to brindle: connected", "ashgrove/elm: running, and closed to deposits", "ashgrove/brindle: running,")

@@ -104,6 +104,17 @@ func (d *ledgerDeployer) inherit(ctx context.Context, plan Plan, head ethrpc.Hea
 	d.settings = settingsOf(d.side, status)
 	d.settings.Inherited, d.settings.Coordinators = status.Contracts, plain(plan.Coordinators)
 	d.settings.OneDeliveryPerBlock = *cmp.Or(d.plan.OneDeliveryPerBlock, new(status.HasSlot()))
+	if !d.local.MintsIssuersToken(d.side) {
+		return nil
+	}
+	// With such a token, a checkpoint of filled deposits costs more than any that an older Minter takes.
+	costs, err := d.MeasureCosts(ctx, head, common.Address{})
+	if err != nil {
+		return err
+	}
+	if err := costs.Check(status.CheckpointSize, 0); err != nil {
+		return fmt.Errorf("first lower it with `trestle admin checkpoint-size`: %w", err)
+	}
 	return nil
 }
 

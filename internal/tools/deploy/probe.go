@@ -37,8 +37,9 @@ const (
 	// The worst entry costs this much more than a new storage slot in the Minter, and than a transfer in the Vault, where it
 	// ends as a debt. lab/gas measures the whole.
 	mintOverhead, payoutOverhead = 10_400, 16_000
-	// issuerOverhead is what the calls of an issuer's token add to the worst entry in the Minter.
-	issuerOverhead = 9_000
+	// issuerOverhead is what the calls of an issuer's token add to the worst entry in the Minter. That is a lot of its own, whose
+	// filler has no balance left. Gas limits a checkpoint before its bytes do: at most 117 an entry, in a transaction of 128 KB.
+	issuerOverhead = 18_500
 )
 
 // ErrNotMeasured means that a cost could not be measured, so nothing is known to be wrong.

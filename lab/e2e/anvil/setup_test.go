@@ -21,7 +21,7 @@ import (
 var feeRecipient = common.HexToAddress("0x0000000000000000000000000000000000000Fee")
 
 // creations is how many contracts a new bridge has on each ledger.
-var creations = [2]uint64{10, 11}
+var creations = [2]uint64{15, 17}
 
 var signers = []string{"signer-1", "signer-2", "signer-3", "signer-4", "signer-5"}
 
