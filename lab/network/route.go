@@ -2,6 +2,7 @@ package network
 
 import (
 	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
@@ -26,7 +27,9 @@ func (p *Plan) Routes() (routes []*Plan) {
 func (p *Plan) contracts() genesis.Route { return genesis.Route(p.Scenario.Route()) }
 
 // Deployment is where the route's contracts are.
-func (p *Plan) Deployment() protocol.Deployment { return p.contracts().Deployment() }
+func (p *Plan) Deployment() protocol.Deployment {
+	return evmtest.AsReleased(p.contracts().Deployment(), p.Release)
+}
 
 // Own returns the name of the route's own copy of a process, a key or a file, such as "monitor@cedar". Brindle's is the name itself.
 func (p *Plan) Own(name string) string { return own(p.Scenario, name) }
