@@ -54,6 +54,10 @@ type Events struct {
 
 // Account describes the gateway, and the API key that asks.
 type Account struct {
+	// Route is the one that the treasury, the balances and the queues are of. Routes names all that the replica serves.
+	Route  string   `json:"route"`
+	Routes []string `json:"routes" nullable:"false"`
+
 	Treasury common.Address `json:"treasury"`
 	// BrindleChainID and BackedToken name the bridge that it pays over. A move keeps both.
 	BrindleChainID uint64         `json:"brindle_chain_id"`

@@ -28,6 +28,8 @@ const (
 type Config struct {
 	URLs   []string // of its replicas, such as "https://pay.example.com"
 	APIKey string
+	// Route is the one for Account, for statements, and for requests that name none. If it is empty, it is the network's first.
+	Route string
 	// AttemptTimeout is how long to wait for one replica before asking the next. Zero means 5 seconds.
 	AttemptTimeout time.Duration
 	HTTP           *http.Client // optional
@@ -70,6 +72,7 @@ func (c *Client) Create(ctx context.Context, idempotencyKey string, request Requ
 	if err := CheckKey(idempotencyKey); err != nil {
 		return Payment{}, err
 	}
+	request.Route = cmp.Or(request.Route, c.config.Route)
 	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments", idempotencyKey: idempotencyKey, body: request})
 }
 
@@ -108,7 +111,9 @@ const partSize = 200
 func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result, isInDoubt []bool) (again []int, _ error) {
 	var many Many
 	for _, i := range part {
-		many.Payments = append(many.Payments, requests[i])
+		one := requests[i]
+		one.Route = cmp.Or(one.Route, c.config.Route)
+		many.Payments = append(many.Payments, one)
 	}
 	out := outgoing{method: http.MethodPost, path: "/v1/payments/batch", body: many, isInDoubt: new(bool)}
 	answer, err := call[Results](ctx, c, out)
@@ -144,6 +149,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (Payment, error) {
 
 // Filter selects payments. Its zero value selects all.
 type Filter struct {
+	Route           string
 	IdempotencyKey  string
 	Reference       string
 	LedgerReference string
@@ -160,7 +166,7 @@ func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
 	query := url.Values{}
 	for name, value := range map[string]string{
 		"idempotency_key": filter.IdempotencyKey, "reference": filter.Reference, "status": string(filter.Status), "cursor": filter.Cursor,
-		"direction": string(filter.Direction), "ledger_reference": filter.LedgerReference,
+		"direction": string(filter.Direction), "ledger_reference": filter.LedgerReference, "route": filter.Route,
 	} {
 		if value != "" {
 			query.Set(name, value)
@@ -188,7 +194,18 @@ func (c *Client) Events(ctx context.Context, after int64) ([]Event, error) {
 
 // Account returns the treasury's address and balances, the queues, and the API key's limits.
 func (c *Client) Account(ctx context.Context) (Account, error) {
-	return call[Account](ctx, c, outgoing{method: http.MethodGet, path: "/v1/account"})
+	return call[Account](ctx, c, outgoing{method: http.MethodGet, path: "/v1/account" + c.onRoute(url.Values{})})
+}
+
+// onRoute returns a query with the client's route.
+func (c *Client) onRoute(query url.Values) string {
+	if c.config.Route != "" {
+		query.Set("route", c.config.Route)
+	}
+	if len(query) == 0 {
+		return ""
+	}
+	return "?" + query.Encode()
 }
 
 // Wait returns a payment once it has ended, or has one of the given statuses. Check its Status, since it may have failed.

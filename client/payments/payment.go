@@ -22,6 +22,8 @@ const (
 
 // Request asks for one payment. It has either a Recipient and an Amount, which the treasury pays, or a customer's Order.
 type Request struct {
+	// Route names the destination ledger of a deposit, or the source of a payout. If it is empty, it is the network's first.
+	Route     string             `json:"route,omitempty"`
 	Direction protocol.Direction `json:"direction,omitempty" enum:"deposits,payouts"` // deposits, if it is empty
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
@@ -96,6 +98,8 @@ type Progress struct {
 type Payment struct {
 	ID             string             `json:"id"`
 	IdempotencyKey string             `json:"idempotency_key"`
+	Account        string             `json:"account,omitempty"` // that of the API key, if it has one
+	Route          string             `json:"route"`
 	Created        time.Time          `json:"created"`
 	Direction      protocol.Direction `json:"direction" enum:"deposits,payouts"`
 	Speed          Speed              `json:"speed" enum:"standard,instant"`

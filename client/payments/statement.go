@@ -148,15 +148,15 @@ const statementTimeout = time.Minute
 
 // Statement returns the sums of a period, both of whose ends are required.
 func (c *Client) Statement(ctx context.Context, period transfer.Period) (Statement, error) {
-	return call[Statement](ctx, c, statementRequest("", period))
+	return call[Statement](ctx, c, c.statementRequest("", period))
 }
 
 // StatementLines starts to download a statement's lines. The caller closes the result. Reading it fails if it is cut short.
 func (c *Client) StatementLines(ctx context.Context, period transfer.Period, format Format) (io.ReadCloser, error) {
-	return call[io.ReadCloser](ctx, c, statementRequest("/lines."+url.PathEscape(string(format)), period))
+	return call[io.ReadCloser](ctx, c, c.statementRequest("/lines."+url.PathEscape(string(format)), period))
 }
 
-func statementRequest(part string, period transfer.Period) outgoing {
+func (c *Client) statementRequest(part string, period transfer.Period) outgoing {
 	query := url.Values{"from": {period.From.Format(time.RFC3339Nano)}, "to": {period.To.Format(time.RFC3339Nano)}}
-	return outgoing{method: http.MethodGet, path: "/v1/statement" + part + "?" + query.Encode(), leastTimeout: statementTimeout}
+	return outgoing{method: http.MethodGet, path: "/v1/statement" + part + c.onRoute(query), leastTimeout: statementTimeout}
 }

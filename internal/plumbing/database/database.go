@@ -3,6 +3,7 @@ package database
 
 import (
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	_ "modernc.org/sqlite" // the driver "sqlite"
+	"modernc.org/sqlite"
 )
+
+// SQLite's own clock has only milliseconds, and tests cannot replace it. trestle_now() is this program's, in Unix microseconds.
+func init() {
+	sqlite.MustRegisterScalarFunction("trestle_now", 0, func(*sqlite.FunctionContext, []driver.Value) (driver.Value, error) {
+		return time.Now().UnixMicro(), nil
+	})
+}
 
 // Options says how a database is used.
 type Options struct {
@@ -93,7 +101,7 @@ func (db *DB) sized(readers, writers int) *DB {
 	return db
 }
 
-var toSQLite = strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?")
+var toSQLite = strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?", "greatest(", "max(", "least(", "min(")
 
 // Adapt returns a statement as this database takes it.
 func (db *DB) Adapt(text string) string {

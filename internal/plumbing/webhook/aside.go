@@ -77,7 +77,7 @@ func (s *Sender) setAside() (mayGoOn bool) {
 		for _, subject := range r.Subjects {
 			isHeld[subject] = true
 		}
-		s.log.Warn("a request is set aside and will be tried again; other events go on", "id", r.ID)
+		s.log.Warn("a request is set aside and will be tried again; other events go on", "id", r.joined().ID)
 		s.aside, s.asideAt = append(s.aside, r), time.Now()
 		mayGoOn = s.asideInARow.Add(1) <= mostAsideInARow
 		return true
@@ -98,6 +98,6 @@ func (s *Sender) finish(ctx context.Context) error {
 }
 
 func (r *request) kept(place int64) Kept {
-	text, _ := json.Marshal(r) // Requests always encode.
+	text, _ := json.Marshal(r.joined()) // Requests always encode.
 	return Kept{Place: place, Subjects: r.Subjects, Request: text}
 }

@@ -51,9 +51,13 @@ type Source interface {
 
 // request is one message, in the specification's terms.
 type request struct {
+	// ID and Body are set by joined. Until then it only points to its events, which many webhooks' requests share.
 	ID       string
 	Body     []byte
 	Subjects []string
+	parts    []json.RawMessage
+	size     int
+	salt     string
 	// IsDivided means that the receiver has taken some of its subjects alone. Body has the others, and is never sent whole.
 	IsDivided bool `json:",omitempty"`
 	// waits means that it is sent only once all earlier requests have been taken.
@@ -64,16 +68,30 @@ type request struct {
 	failing  time.Duration
 }
 
+// joined returns a copy that has its ID and Body.
+func (r *request) joined() *request {
+	whole := &request{ID: r.ID, Body: r.Body, Subjects: r.Subjects, IsDivided: r.IsDivided}
+	if whole.Body == nil {
+		whole.Body = append(make([]byte, 0, r.size), bodyStart...)
+		for _, part := range r.parts {
+			whole.Body = append(append(whole.Body, part...), ',')
+		}
+		whole.Body = append(whole.Body[:len(whole.Body)-1], bodyEnd...)
+	}
+	if whole.ID == "" {
+		whole.ID = messageID(r.salt, whole.Body)
+	}
+	return whole
+}
+
 // pack divides a round into requests.
 func (c *Config) pack(round Round) (requests []*request) {
 	var last *request
 	var nextWaits bool
 	makeRoom := func(bytes int, waits bool) {
-		if last == nil || len(last.Body)+bytes+len(bodyEnd) > c.MaxBodyBytes {
-			last = &request{Body: []byte(bodyStart), waits: waits || nextWaits}
+		if last == nil || last.size+bytes > c.MaxBodyBytes {
+			last = &request{size: len(bodyStart) + len(bodyEnd) - len(","), salt: fmt.Sprintln(round.Salt, len(requests)), waits: waits || nextWaits}
 			requests, nextWaits = append(requests, last), false
-		} else {
-			last.Body = append(last.Body, ',')
 		}
 	}
 	for _, group := range c.group(round.Events) {
@@ -83,15 +101,11 @@ func (c *Config) pack(round Round) (requests []*request) {
 			} else {
 				makeRoom(sizeOf(event), true)
 			}
-			last.Subjects = append(last.Subjects, event.Subject)
-			if last.Body = append(last.Body, event.JSON...); event.Subject == "" {
+			last.Subjects, last.parts, last.size = append(last.Subjects, event.Subject), append(last.parts, event.JSON), last.size+sizeOf(event)
+			if event.Subject == "" {
 				last.waits, nextWaits = true, true
 			}
 		}
-	}
-	for i, r := range requests {
-		r.Body = append(r.Body, bodyEnd...)
-		r.ID = messageID(fmt.Sprintln(round.Salt, i), r.Body)
 	}
 	return requests
 }
@@ -99,15 +113,15 @@ func (c *Config) pack(round Round) (requests []*request) {
 // group brings each subject's events together, so that they share a request and no request has to wait for another.
 // It moves nothing past an event that has no subject, and nothing at all if there is one connection.
 func (c *Config) group(events []Event) (groups [][]Event) {
-	places := map[string]int{}
-	for _, event := range events {
+	places, groups := make(map[string]int, len(events)), make([][]Event, 0, len(events))
+	for i, event := range events {
 		if event.Subject == "" || c.Connections == 1 {
 			clear(places)
 		}
 		if place, isKnown := places[event.Subject]; isKnown {
 			groups[place] = append(groups[place], event)
 		} else {
-			places[event.Subject], groups = len(groups), append(groups, []Event{event})
+			places[event.Subject], groups = len(groups), append(groups, events[i:i+1:i+1])
 		}
 	}
 	return groups

@@ -37,8 +37,11 @@ const (
 	slowAnswer = timeout / 3
 )
 
-// Sender delivers a Source's events to one webhook, at least once. Only WatchLag may run beside another of its methods.
+// Sender delivers a Source's events to one webhook, at least once. Only WatchLag and SetLag may run beside another of its methods.
 type Sender struct {
+	// Cores may be set before Run.
+	Cores Cores
+
 	config        Config
 	receiver      *Receiver
 	now           func() time.Time
@@ -177,7 +180,11 @@ func (s *Sender) attempt(ctx context.Context, r *request, check func(context.Con
 			return err
 		}
 	}
-	answer, err := s.receiver.post(ctx, r.ID, r.Body, now)
+	ctx, done := s.Cores.take(ctx)
+	defer done()
+	whole := r.joined()
+	r.ID = whole.ID
+	answer, err := s.receiver.post(ctx, whole.ID, whole.Body, now)
 	if err == nil {
 		drain(answer)
 		if s.asideInARow.Swap(0) > 0 {
@@ -191,7 +198,10 @@ func (s *Sender) attempt(ctx context.Context, r *request, check func(context.Con
 func (s *Sender) WatchLag(ctx context.Context, measure func(context.Context) (time.Duration, error)) {
 	for service.Sleep(ctx, measureLagEvery) {
 		if lag, err := measure(ctx); err == nil { // A service reports a database that is down elsewhere.
-			s.lag.Set(lag.Seconds())
+			s.SetLag(lag)
 		}
 	}
 }
+
+// SetLag sets the metric of the webhook's lag.
+func (s *Sender) SetLag(lag time.Duration) { s.lag.Set(lag.Seconds()) }

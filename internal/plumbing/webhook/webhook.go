@@ -62,8 +62,10 @@ func (r *Receiver) Ask(ctx context.Context, body []byte, now time.Time) (answer 
 }
 
 func messageID(salt string, body []byte) string {
-	digest := sha256.Sum256(append([]byte(salt), body...))
-	return hex.EncodeToString(digest[:16])
+	digest := sha256.New()
+	digest.Write([]byte(salt))
+	digest.Write(body)
+	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
 func (r *Receiver) post(ctx context.Context, id string, body []byte, now time.Time) (answer io.ReadCloser, _ error) {

@@ -62,7 +62,7 @@ func together(ctx context.Context, tasks ...task) {
 func (r *Replica) tasks(db *store.Store) ([]task, error) {
 	host, _ := os.Hostname() // The name is only shown to operators.
 	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)
-	notifier, err := notify.New(db, r.config.Webhooks, name, r.Log, r.Metrics)
+	notifier, err := notify.New(db.DB, r.config.Webhooks, name, r.Log, r.Metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -83,17 +83,20 @@ func (r *Replica) tasks(db *store.Store) ([]task, error) {
 
 	own := r.newAccount("treasury", r.Key)
 	own.sawBlock = db.SetLedgerTime
+	route := &intake.Route{
+		Route: protocol.OnlyRoute(r.Deployment), Store: db, Books: books, Treasury: own.address, Float: r.config.Float,
+		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
+	}
 	server := intake.New(intake.Options{
-		Store: db, Books: books, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
-		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
-		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
+		DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*intake.Route{route}, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders,
+		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate, Log: r.Log, Registry: r.Metrics,
 	})
-	r.exportBacklog(server)
+	r.exportBacklog(route)
 	tasks := []task{
 		payer.Watch, notifier.Run,
 		func(ctx context.Context) {
 			payer.CatchUp(ctx, time.Now())
-			together(ctx, dispatcher.Run, func(ctx context.Context) { r.serve(ctx, server) })
+			together(ctx, dispatcher.Run, func(ctx context.Context) { r.serve(ctx, server, route) })
 		},
 		r.every(backlogEvery, "health", func(ctx context.Context) error { return r.writes.set(db.Check(ctx)) }),
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
@@ -112,18 +115,18 @@ func (r *Replica) tasks(db *store.Store) ([]task, error) {
 }
 
 // serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.
-func (r *Replica) serve(ctx context.Context, server *intake.Server) {
-	if err := r.await(ctx, store.ErrStale, server.Verify); err != nil {
+func (r *Replica) serve(ctx context.Context, server *intake.Server, route *intake.Route) {
+	if err := r.await(ctx, store.ErrStale, route.Verify); err != nil {
 		r.Log.Error("sending nothing", "error", err)
 	}
 	handler := server.Handler()
 	var sending progress
 	r.every(backlogEvery, "backlog", func(ctx context.Context) error {
-		if err := server.Refresh(ctx); err != nil {
+		if err := route.Refresh(ctx); err != nil {
 			return r.database.set(err)
 		}
 		r.handler.Store(&handler)
-		return r.database.set(cmp.Or(server.Stale(), sending.check(server.Backlog(), time.Now())))
+		return r.database.set(cmp.Or(route.Stale(), sending.check(route.Backlog(), time.Now())))
 	})(ctx)
 }
 

@@ -76,7 +76,7 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deplo
 	if !r.checkPostgres(ctx, config.Database) {
 		return
 	}
-	found, err := store.Inspect(ctx, config.Location(), deployment, treasury)
+	found, err := store.Inspect(ctx, config.Location(), protocol.OnlyRoute(deployment), treasury)
 	for _, risk := range found.Risks {
 		r.add(Warning, "database", manual, "%s", risk)
 	}

@@ -120,7 +120,7 @@ func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
 		release()
 		finish(Paid, Failed)
 		time.Sleep(30 * time.Second)
-		must.NoError(o.t, o.gateway.Store.Prune(o.ctx, time.Second))
+		must.NoError(o.t, o.gateway.Routes[0].Store.Prune(o.ctx, time.Second))
 		if kept := o.requests("2027-01 ben"); len(kept) > 0 {
 			o.t.Fatalf("the gateway still has %v", kept)
 		}

@@ -74,7 +74,7 @@ func TestAFullQueueDelaysRowsAndTheRetentionRepeatsNone(t *testing.T) {
 			o.t.Errorf("the run does not say why it waits:\n%s", &o.said)
 		}
 		time.Sleep(30 * time.Second)
-		must.NoError(o.t, o.gateway.Store.Prune(o.ctx, time.Second))
+		must.NoError(o.t, o.gateway.Routes[0].Store.Prune(o.ctx, time.Second))
 		if kept := o.requests("wage 0000000"); len(kept) > 0 {
 			o.t.Fatalf("the gateway has not forgotten the first row: %v", kept)
 		}

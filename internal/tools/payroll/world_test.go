@@ -76,12 +76,15 @@ func (o *office) useGateway(queue int) { o.useGatewayIn(o.t.TempDir(), queue) }
 
 func (o *office) useGatewayIn(folder string, queue int) {
 	o.treasury = o.StartSponsor(o.t, folder, o.screen)
-	o.gateway = intake.New(intake.Options{
-		Store: o.treasury.Store, Deployment: o.Deployment, Treasury: gatewaytest.Treasury.Address(),
-		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
-		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+	route := &intake.Route{
+		Route: protocol.OnlyRoute(o.Deployment), Store: o.treasury.Store, Treasury: gatewaytest.Treasury.Address(),
 		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
 		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
+	}
+	o.gateway = intake.New(intake.Options{
+		DB: route.Store.DB, Network: protocol.Network{route.Route}, Routes: []*intake.Route{route},
+		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
+		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 	})
 	o.wire = wire{o.gateway, o.gateway.Handler()}
 	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: o.wire}}))
@@ -97,7 +100,7 @@ type wire struct {
 }
 
 func (w wire) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := w.server.Refresh(request.Context()); err != nil {
+	if err := w.server.Routes[0].Refresh(request.Context()); err != nil {
 		return nil, err
 	}
 	answer := httptest.NewRecorder()

@@ -13,7 +13,7 @@ var plant = flag.Bool("plant", false, "build each planted bug, and search for it
 const gateway = "internal/services/gateway/"
 
 // noSecondRecord takes out a later guard, which would turn a forgotten key into a 503.
-var noSecondRecord = edit{gateway + "store/accept.go", "earlier.spares.checkNew(c, earlier.refusals, notes, made)", "error(nil)"}
+var noSecondRecord = edit{gateway + "store/accept.go", "t.checkNew(c, d.precedents)", "error(nil)"}
 
 // bugs once paid twice, or paid what they had called unpaid. Each is named after its file in journal/bugs.
 var bugs = []struct {
@@ -28,7 +28,7 @@ var bugs = []struct {
 	},
 	{
 		"world-4: a key in quotes is another key", gatewaysim.Storm, "paid twice|wrong answer",
-		[]edit{{gateway + "store/accept.go", "range [...]ID{c.ID, c.twin}", "range [...]ID{c.ID}"}, noSecondRecord},
+		[]edit{{gateway + "store/accept.go", "spelling, id := range [...]ID{c.ID, c.twin}", "spelling, id := range [...]ID{c.ID}"}, noSecondRecord},
 	},
 	{
 		"known-1: a recovery reads only part of the chain", gatewaysim.OneLoss, "paid twice|end changed",

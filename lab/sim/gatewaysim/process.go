@@ -139,7 +139,8 @@ func (p *process) openClient() *sending.Client {
 }
 
 func (p *process) openStore(ctx context.Context) (*store.Store, error) {
-	return store.OpenThrough(ctx, p.server.path, p.w.bridge.Deployment, treasuryKey.Address(), func(db *database.DB) { p.server.connect(p, db) })
+	route := protocol.OnlyRoute(p.w.bridge.Deployment)
+	return store.OpenThrough(ctx, p.server.path, route, treasuryKey.Address(), func(db *database.DB) { p.server.connect(p, db) })
 }
 
 // Write takes the process's output into the trace.

@@ -238,6 +238,8 @@ export interface components {
             queues: components["schemas"]["Queue"][];
             /** Format: double */
             retention_seconds: number;
+            route: string;
+            routes: string[];
             treasury: Hex;
         };
         AsOf: {
@@ -381,6 +383,7 @@ export interface components {
             order?: components["schemas"]["Authorization"];
             recipient?: Hex;
             reference?: string;
+            route?: string;
             /** @enum {string} */
             speed?: "standard" | "instant";
         };
@@ -432,6 +435,7 @@ export interface components {
             payments: components["schemas"]["Payment"][];
         };
         Payment: {
+            account?: string;
             amount: string;
             as_of?: components["schemas"]["AsOf"];
             /** Format: date-time */
@@ -451,6 +455,7 @@ export interface components {
             ref?: Hex;
             reference?: string;
             refill?: boolean;
+            route: string;
             sender: Hex;
             source?: components["schemas"]["Tx"];
             /** @enum {string} */
@@ -493,6 +498,7 @@ export interface components {
             order?: components["schemas"]["Authorization"];
             recipient?: Hex;
             reference?: string;
+            route?: string;
             /** @enum {string} */
             speed?: "standard" | "instant";
         };
@@ -561,7 +567,10 @@ export type $defs = Record<string, never>;
 export interface operations {
     getAccount: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The route's name. Without it, the network's first. */
+                route?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -642,7 +651,9 @@ export interface operations {
     listPayments: {
         parameters: {
             query?: {
-                /** @description Finds the one payment that has this key. It excludes the other filters. */
+                /** @description Without it, all routes are listed. */
+                route?: string;
+                /** @description Finds the one payment that has this key. It excludes all filters but route. */
                 idempotency_key?: string;
                 reference?: string;
                 ledger_reference?: string;
@@ -940,6 +951,8 @@ export interface operations {
     getStatement: {
         parameters: {
             query: {
+                /** @description Each route has its own statement. Without a name, it is the network's first. */
+                route?: string;
                 /** @description The period's first second, as a UTC date or an RFC 3339 time. */
                 from: string;
                 /** @description The first second after it. */
@@ -983,6 +996,8 @@ export interface operations {
     exportStatementCSV: {
         parameters: {
             query: {
+                /** @description Each route has its own statement. Without a name, it is the network's first. */
+                route?: string;
                 /** @description The period's first second, as a UTC date or an RFC 3339 time. */
                 from: string;
                 /** @description The first second after it. */
@@ -1028,6 +1043,8 @@ export interface operations {
     exportStatementJSON: {
         parameters: {
             query: {
+                /** @description Each route has its own statement. Without a name, it is the network's first. */
+                route?: string;
                 /** @description The period's first second, as a UTC date or an RFC 3339 time. */
                 from: string;
                 /** @description The first second after it. */

@@ -30,7 +30,7 @@ func (p *Payer) AwaitDoubt(status payments.Status, key string) recovery.Doubt {
 	p.t.Helper()
 	var got payments.Payment
 	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(2 * time.Second) {
-		if got = must.Get(p.Store.GetByKey(p.t.Context(), key)); got.Reason.Code != payment.InDoubt || got.Status != status {
+		if got = must.Get(p.Store.GetByKey(p.t.Context(), "", key)); got.Reason.Code != payment.InDoubt || got.Status != status {
 			continue
 		}
 		all := p.Doubts()

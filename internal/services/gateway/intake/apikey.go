@@ -33,6 +33,8 @@ type APIKey struct {
 	Name   string  `toml:"name"`
 	SHA256 string  `toml:"sha256"` // of the secret, in hex
 	Scopes []Scope `toml:"scopes"`
+	// Account is the only one whose payments the key can make or see.
+	Account string `toml:"-"`
 
 	MaxAmount   *protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
 	DailyAmount *protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC

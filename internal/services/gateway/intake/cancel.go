@@ -13,36 +13,41 @@ import (
 
 // cancel uses the database only in its caller's turns, and holds none while it waits for the ledger.
 func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, error) {
-	id, err := store.ParseID(input.ID)
-	if err != nil {
-		return payments.Payment{}, err
-	}
 	own := s.cancels[callerOf(ctx).Name]
-	shown, err := inTurn(own, s.storeCancellation)(ctx, &id)
+	shown, err := inTurn(own, s.get)(ctx, input)
+	if err != nil {
+		return shown, err
+	}
+	route, refused := s.route(shown.Route)
+	if refused != nil {
+		return payments.Payment{}, refused
+	}
+	id := store.KeyID(shown)
+	shown, err = inTurn(own, route.storeCancellation)(ctx, &id)
 	if shown.Status == payments.Cancelled || shown.Status == payments.Failed || shown.Reason.Code == payment.Cancelling && err == nil {
-		err = cmp.Or(s.awaitWitness(ctx, own, id), err)
+		err = cmp.Or(route.awaitWitness(ctx, own, id), err)
 	}
 	return shown, store.OfIssued(err)
 }
 
-func (s *Server) storeCancellation(ctx context.Context, id *store.ID) (none payments.Payment, _ error) {
-	if err := s.Verify(ctx); err != nil { // SECURITY: an old database would cancel a payment that a batch which it has lost has paid.
+func (r *Route) storeCancellation(ctx context.Context, id *store.ID) (none payments.Payment, _ error) {
+	if err := r.Verify(ctx); err != nil { // SECURITY: an old database would cancel a payment that a batch which it has lost has paid.
 		return none, err
 	}
-	p, err := s.Store.Get(ctx, *id)
+	p, err := r.Store.Get(ctx, *id)
 	if err == nil && p.Status == payments.Queued && p.LedgerReference != "" { // It may be a repeat that the dispatcher has yet to find made.
-		err = s.CheckUnpaid(ctx, p)
+		err = r.CheckUnpaid(ctx, p)
 	}
 	if err != nil {
 		return none, err
 	}
-	return s.Store.Cancel(ctx, *id)
+	return r.Store.Cancel(ctx, *id)
 }
 
 // awaitWitness returns nil once a payment's end, or the withholding of its order, may be confirmed.
-func (s *Server) awaitWitness(ctx context.Context, own turns, id store.ID) error {
+func (r *Route) awaitWitness(ctx context.Context, own turns, id store.ID) error {
 	const lookEvery = 100 * time.Millisecond
-	look := inTurn(own, func(ctx context.Context, id *store.ID) (bool, error) { return s.Store.AwaitsWitness(ctx, *id) })
+	look := inTurn(own, func(ctx context.Context, id *store.ID) (bool, error) { return r.Store.AwaitsWitness(ctx, *id) })
 	for {
 		if isHeld, err := look(ctx, &id); (!isHeld || err != nil) && ctx.Err() == nil {
 			return err
@@ -50,7 +55,7 @@ func (s *Server) awaitWitness(ctx context.Context, own turns, id store.ID) error
 		if !service.Sleep(ctx, lookEvery) {
 			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on Brindle is final; repeat the same request")
 		}
-		if err := s.Stale(); err != nil {
+		if err := r.Stale(); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -35,7 +36,7 @@ func (s *Server) create(ctx context.Context, input *createInput) (payments.Payme
 	if refused != nil {
 		return payments.Payment{}, refused
 	}
-	accepted, err := s.Store.Accept(ctx, []store.Submission{submission})
+	accepted, err := submission.route.Store.Accept(ctx, []store.Submission{submission.Submission})
 	if err != nil {
 		return payments.Payment{}, err
 	}
@@ -54,66 +55,100 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 	}
 
 	results, now := make([]payments.Result, len(many.Payments)), time.Now()
-	var submissions []store.Submission
-	var places []*payments.Result
+	byRoute := map[*Route]*part{}
 	for i, raw := range many.Payments {
-		if submission, refused := s.prepareRaw(callerOf(ctx), raw, now); refused != nil {
+		one, refused := s.prepareRaw(callerOf(ctx), raw, now)
+		if refused != nil {
 			results[i].Error = refused.wire()
-		} else {
-			submissions, places = append(submissions, submission), append(places, &results[i])
+			continue
+		}
+		own := cmp.Or(byRoute[one.route], new(part))
+		byRoute[one.route], own.submissions, own.places = own, append(own.submissions, one.Submission), append(own.places, &results[i])
+	}
+	var accepting sync.WaitGroup
+	for _, route := range s.Routes {
+		if own := byRoute[route]; own != nil {
+			accepting.Go(func() { s.acceptPart(ctx, route, own) })
 		}
 	}
-	accepted, err := s.Store.Accept(ctx, submissions)
-	if err != nil {
-		return payments.Results{}, err
-	}
-	for i, one := range accepted {
-		if one.Err != nil {
-			places[i].Error = s.explain(one.Err).wire()
-		} else {
-			places[i].Payment = &one.Payment
+	accepting.Wait()
+	for _, own := range byRoute {
+		if own.err != nil && len(byRoute) == 1 {
+			return payments.Results{}, own.err
 		}
 	}
 	return payments.Results{Results: results}, nil
 }
 
-func (s *Server) prepareRaw(caller *APIKey, raw jsontext.Value, now time.Time) (store.Submission, *refusal) {
+// part is one route's payments of a request for many.
+type part struct {
+	submissions []store.Submission
+	places      []*payments.Result
+	err         error
+}
+
+func (s *Server) acceptPart(ctx context.Context, route *Route, own *part) {
+	var accepted []store.Acceptance
+	accepted, own.err = route.Store.Accept(ctx, own.submissions)
+	for i, place := range own.places {
+		switch {
+		case own.err != nil:
+			place.Error = s.explain(own.err).wire()
+		case accepted[i].Err != nil:
+			place.Error = s.explain(accepted[i].Err).wire()
+		default:
+			place.Payment = &accepted[i].Payment
+		}
+	}
+}
+
+// prepared is a request that its route's store has yet to see.
+type prepared struct {
+	store.Submission
+	route *Route
+}
+
+func (s *Server) prepareRaw(caller *APIKey, raw jsontext.Value, now time.Time) (prepared, *refusal) {
 	if len(raw) > maxOneBytes {
-		return store.Submission{}, refuse(payments.TooLarge, "", "one payment may have %d bytes", maxOneBytes)
+		return prepared{}, refuse(payments.TooLarge, "", "one payment may have %d bytes", maxOneBytes)
 	}
 	var keyed payments.Keyed
 	if refused := decode(raw, &keyed, strictly); refused != nil {
-		return store.Submission{}, refused
+		return prepared{}, refused
 	}
 	return s.prepare(caller, keyed, now)
 }
 
 // prepare checks a request, as far as that can be done without the database.
-func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (store.Submission, *refusal) {
+func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (prepared, *refusal) {
 	key, request := keyed.IdempotencyKey, keyed.Request
 	if refused := caller.require(scopeOf(request)); refused != nil {
-		return store.Submission{}, refused
+		return prepared{}, refused
 	}
 	if wrong, is := errors.AsType[*payments.Error](payments.CheckKey(key)); is {
-		return store.Submission{}, (*refusal)(wrong)
+		return prepared{}, (*refusal)(wrong)
 	}
 	normalize(&request)
-	if refused := s.validate(request); refused != nil {
-		return store.Submission{}, refused
+	route, refused := s.routeOf(request)
+	if refused == nil {
+		refused = route.validate(request)
+	}
+	if refused != nil {
+		return prepared{}, refused
 	}
 
 	queue := queueOf(request)
 	submission := store.Submission{
-		Payment: store.Payment{Key: key, Queue: queue, Request: request, Caller: caller.Name},
+		Payment: store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, Caller: caller.Name},
 		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
 	}
-	if refused := cmp.Or(s.checkWitnessed(), checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(queue, now)); refused != nil {
+	if refused := cmp.Or(route.checkWitnessed(), checkUnjoined(key), s.admit(route, caller, request, now), s.checkRoom(route, queue, now)); refused != nil {
 		submission.Refusal = refused
 	}
-	return submission, nil
+	return prepared{submission, route}, nil
 }
 
 // checkUnjoined refuses what a proxy makes of a header that was sent twice, since the retry may have it once.

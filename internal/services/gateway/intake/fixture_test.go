@@ -34,6 +34,7 @@ var (
 // fixture is a server on SQLite, with nothing that sends. Each API key's secret is its name.
 type fixture struct {
 	*Server
+	*Route
 	t       testing.TB
 	handler http.Handler
 	url     string
@@ -43,11 +44,10 @@ func newFixture(t testing.TB, adjust ...func(*Options)) *fixture {
 	treasury := common.Address{0x77}
 	db := must.Get(store.Open(t.Context(), filepath.Join(t.TempDir(), "gateway.db"), deployment, treasury))
 	t.Cleanup(db.Close)
+	route := routeOn(db, protocol.OnlyRoute(deployment), treasury)
 	options := Options{
-		Store: db, Deployment: deployment, Treasury: treasury, Float: 1_000 * protocol.Unit, MaxQueue: time.Hour, SendRate: 2_000,
-		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
-		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
-		Log:         slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+		DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*Route{route}, MaxQueue: time.Hour, SendRate: 2_000,
+		Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		APIKeys: []APIKey{
 			{Name: "all", Scopes: Scopes}, {Name: "reader", Scopes: []Scope{Read}},
 			{Name: "payer", Scopes: []Scope{Pay}}, {Name: "sponsor", Scopes: []Scope{Sponsor}},
@@ -60,10 +60,21 @@ func newFixture(t testing.TB, adjust ...func(*Options)) *fixture {
 	for _, change := range adjust {
 		change(&options)
 	}
-	f := &fixture{Server: New(options), t: t}
+	for _, served := range options.Routes {
+		must.NoError(t, served.Refresh(t.Context()))
+	}
+	f := &fixture{Server: New(options), Route: route, t: t}
 	f.handler = f.Handler()
 	f.url = serve(t, f.handler)
 	return f
+}
+
+func routeOn(db *store.Store, route protocol.Route, treasury common.Address) *Route {
+	return &Route{
+		Route: route, Store: db, Treasury: treasury, Float: 1_000 * protocol.Unit,
+		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
+		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
+	}
 }
 
 func serve(t testing.TB, handler http.Handler) string {

@@ -25,6 +25,8 @@ import (
 
 const publicPath = "/v1/public-orders"
 
+const takesNoOrders = "the gateway takes no orders now; repeat the same request"
+
 // PublicOrders is the [public_orders] table. With it the gateway pays for the signed orders of anyone, such as the web app's
 // visitors, who have no API key.
 type PublicOrders struct {
@@ -93,8 +95,8 @@ func (s *Server) guardPublic(next http.Handler) http.Handler {
 			refuse(payments.Forbidden, "", "this gateway takes no orders from the origin %q", r.Header.Get("Origin")).write(w)
 			return
 		}
-		if s.Stale() != nil { // Its cause is for the company alone.
-			refuse(payments.Unavailable, "", "the gateway takes no orders now; repeat the same request").write(w)
+		if s.checkAnyOpen() != nil { // Its cause is for the company alone.
+			refuse(payments.Unavailable, "", takesNoOrders).write(w)
 			return
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, publicCaller)))
@@ -114,47 +116,49 @@ func (s *Server) submitPublic(ctx context.Context, input *struct{ RawBody []byte
 	if refused != nil {
 		return PublicProgress{}, refused
 	}
-	accepted, err := s.Store.Accept(ctx, []store.Submission{submission})
+	accepted, err := submission.route.Store.Accept(ctx, []store.Submission{submission.Submission})
 	if err != nil {
 		return PublicProgress{}, err
 	}
 	return publicProgressOf(accepted[0])
 }
 
-func (s *Server) preparePublic(order client.Authorization) (store.Submission, *refusal) {
+func (s *Server) preparePublic(order client.Authorization) (prepared, *refusal) {
 	canonical, err := json.Marshal(order)
 	if err != nil {
-		return store.Submission{}, invalid("order", "%v", err)
+		return prepared{}, invalid("order", "%v", err)
 	}
 	// SECURITY: the key is a hash of the signed order, so a stranger can neither take nor look up a key of the company's.
 	key := fmt.Sprintf("public-order-%x", sha256.Sum256(canonical))
 	submission, refused := s.prepare(publicCaller, payments.Keyed{IdempotencyKey: key, Request: payments.Request{Order: &order}}, time.Now())
 	if refused != nil {
-		if refused.Code == payments.InvalidSignature {
+		if refused.Code == payments.NeedsRecovery {
+			refused = refuse(payments.Unavailable, "", takesNoOrders)
+		} else if refused.Code == payments.InvalidSignature {
 			refused.Message = fmt.Sprintf("the key of %s did not sign this order, and a contract's orders are not sponsored", order.From)
 		}
-		return store.Submission{}, refused
+		return prepared{}, refused
 	}
 	// The store counts gas. Every order counts the same here, so that the limit also bounds the bridge's fees.
 	submission.Gas = order.SponsoredGas(false)
 	submission.Daily.Gas = submission.Gas * uint64(s.Public.DailyOrders)
 	submission.IsPublic = true
 	submission.Refusal = nil // That of prepare is worded for the company.
-	if refused := s.admitPublic(order, submission.Queue, time.Now()); refused != nil {
+	if refused := s.admitPublic(submission.route, order, submission.Queue, time.Now()); refused != nil {
 		submission.Refusal = refused
 	}
 	return submission, nil
 }
 
 // admitPublic is admit for strangers. They get half of a queue, which leaves room for the company's own orders.
-func (s *Server) admitPublic(order client.Authorization, queue store.Queue, now time.Time) *refusal {
+func (s *Server) admitPublic(route *Route, order client.Authorization, queue store.Queue, now time.Time) *refusal {
 	switch {
 	case !slices.Contains(s.Public.Directions, order.Direction):
 		return refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
-	case s.queueExceeds(s.MaxQueue/2, queue, now), s.Backlog().IsUnwitnessed:
+	case s.queueExceeds(route, s.MaxQueue/2, queue, now), route.Backlog().IsUnwitnessed:
 		return refuse(payments.QueueFull, "", "the gateway is too busy to sponsor this order now")
 	}
-	return s.admitOrder(order, now)
+	return s.admitOrder(route, order, now)
 }
 
 // publicProgressOf leaves out what is the company's own: its IDs, its limits, and what its screening has decided.

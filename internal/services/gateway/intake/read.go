@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,8 +15,13 @@ type idInput struct {
 	ID string `path:"id" maxLength:"100"`
 }
 
+type routeInput struct {
+	Route string `query:"route" maxLength:"100" doc:"The route's name. Without it, the network's first."`
+}
+
 type listInput struct {
-	IdempotencyKey  string             `query:"idempotency_key" maxLength:"255" doc:"Finds the one payment that has this key. It excludes the other filters."`
+	Route           string             `query:"route" maxLength:"100" doc:"Without it, all routes are listed."`
+	IdempotencyKey  string             `query:"idempotency_key" maxLength:"255" doc:"Finds the one payment that has this key. It excludes all filters but route."`
 	Reference       string             `query:"reference"`
 	LedgerReference string             `query:"ledger_reference"`
 	Status          payments.Status    `query:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
@@ -24,7 +30,7 @@ type listInput struct {
 	Before          time.Time          `query:"created_before"`
 	OldestFirst     bool               `query:"oldest_first"`
 	Limit           int                `query:"limit" minimum:"1" maximum:"1000" default:"25"`
-	Cursor          string             `query:"cursor" maxLength:"100" doc:"The next of the page before. A page may be short or empty and still have one."`
+	Cursor          string             `query:"cursor" maxLength:"1000" doc:"The next of the page before. A page may be short or empty and still have one."`
 }
 
 type eventsInput struct {
@@ -37,8 +43,8 @@ func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, err
 	if err != nil {
 		return payments.Payment{}, err
 	}
-	payment, err := s.Store.Get(ctx, id)
-	return payment, store.OfIssued(err)
+	payment, err := s.DB.Find(ctx, callerOf(ctx).Account, id)
+	return payment, store.OfIssued(cmp.Or(s.checkShown(payment), err))
 }
 
 func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, error) {
@@ -48,43 +54,78 @@ func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, err
 	filter := store.Filter{
 		Reference: input.Reference, LedgerReference: input.LedgerReference, Status: input.Status, Direction: input.Direction, From: input.From, Before: input.Before,
 	}
-	if input.IdempotencyKey == "" {
-		filter.IsOldestFirst, filter.Limit, filter.Cursor = input.OldestFirst, input.Limit, input.Cursor
-		return s.Store.List(ctx, filter)
+	if input.IdempotencyKey != "" {
+		if filter != (store.Filter{}) {
+			return payments.Page{}, invalid("idempotency_key", "it excludes the other filters")
+		}
+		payment, err := s.getByKey(ctx, input.Route, input.IdempotencyKey)
+		if errors.Is(err, store.ErrNotFound) {
+			return payments.Page{Payments: []payments.Payment{}}, nil
+		}
+		return payments.Page{Payments: []payments.Payment{payment}}, err
 	}
-	if filter != (store.Filter{}) {
-		return payments.Page{}, invalid("idempotency_key", "it excludes the other filters")
+	if input.Route != "" {
+		route, refused := s.route(input.Route)
+		if refused != nil {
+			return payments.Page{}, refused
+		}
+		filter.Route = route.Name
 	}
-	payment, err := s.Store.GetByKey(ctx, input.IdempotencyKey)
+	filter.Account, filter.IsOldestFirst, filter.Limit, filter.Cursor = &callerOf(ctx).Account, input.OldestFirst, input.Limit, input.Cursor
+	page, err := s.DB.ListAll(ctx, filter)
+	return page, cmp.Or(err, s.checkShown(page.Payments...))
+}
+
+func (s *Server) getByKey(ctx context.Context, routeName, key string) (payments.Payment, error) {
+	if routeName != "" {
+		route, refused := s.route(routeName)
+		if refused != nil {
+			return payments.Payment{}, refused
+		}
+		return route.Store.GetByKey(ctx, callerOf(ctx).Account, key)
+	}
+	payment, err := s.DB.FindByKey(ctx, callerOf(ctx).Account, key)
 	if errors.Is(err, store.ErrNotFound) {
-		return payments.Page{Payments: []payments.Payment{}}, nil
+		return payment, cmp.Or(s.checkAllOpen(), err)
 	}
-	return payments.Page{Payments: []payments.Payment{payment}}, err
+	return payment, cmp.Or(err, s.checkShown(payment))
 }
 
 func (s *Server) events(ctx context.Context, input *eventsInput) (payments.Events, error) {
-	events, err := s.Store.Events(ctx, input.After, input.Limit)
+	events, err := s.DB.Events(ctx, input.After, input.Limit)
 	return payments.Events{Events: append([]payments.Event{}, events...)}, err
 }
 
-func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, error) {
+func (s *Server) account(ctx context.Context, input *routeInput) (payments.Account, error) {
+	route, refused := s.route(input.Route)
+	if refused != nil {
+		return payments.Account{}, refused
+	}
 	caller := callerOf(ctx)
 	account := payments.Account{
-		Treasury: s.Treasury, Balances: s.Balances(), Float: s.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
-		APIKey: caller.Limits(), BrindleChainID: s.Deployment.Brindle.ChainID, BackedToken: s.Deployment.Brindle.Token,
+		Route: route.Name, Routes: names(s.Routes),
+		Treasury: route.Treasury, Balances: route.Balances(), Float: route.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
+		APIKey: caller.Limits(), BrindleChainID: route.Brindle.ChainID, BackedToken: route.Brindle.Token,
 	}
 	for _, scope := range caller.Scopes {
 		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))
 	}
-	spent, err := s.Store.SpentToday(ctx, caller.Name)
+	spent, err := s.DB.SpentToday(ctx, caller.Account, caller.Name)
 	if err != nil {
 		return account, err
 	}
 	account.APIKey.SpentToday = spent.Amount
-	backlog, err := s.Store.Backlog(ctx)
+	backlog, err := route.Store.Backlog(ctx)
 	for _, queue := range store.Queues {
 		sum := backlog.Queues[queue]
 		account.Queues = append(account.Queues, payments.Queue{Name: queue.String(), Count: sum.Queued, Amount: sum.QueuedAmount, Waiting: sum.Waiting})
 	}
 	return account, err
+}
+
+func names(routes []*Route) (all []string) {
+	for _, route := range routes {
+		all = append(all, route.Name)
+	}
+	return all
 }

@@ -158,7 +158,7 @@ func TestLaterAStoppedQueueAndAnExpiredOrderRefuseOnlyNewKeys(t *testing.T) {
 		for key, want := range map[string]payments.Code{known: "", fmt.Sprint("new ", i): c.want} {
 			submission, _ := f.prepare(&f.APIKeys[0], payments.Keyed{IdempotencyKey: key, Request: c.request}, time.Now().Add(2*time.Hour))
 			var got payments.Code
-			if err := must.Get(f.Store.Accept(t.Context(), []store.Submission{submission}))[0].Err; err != nil {
+			if err := must.Get(f.Store.Accept(t.Context(), []store.Submission{submission.Submission}))[0].Err; err != nil {
 				got = f.explain(err).Code
 			}
 			if got != want {

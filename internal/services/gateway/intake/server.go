@@ -6,10 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -17,7 +15,6 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/httpapi"
-	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -27,24 +24,16 @@ const answerTimeout = 4 * time.Second
 
 // Options is what a Server needs. All of it is required.
 type Options struct {
-	Store      *store.Store
-	Books      *statement.Books
-	Deployment protocol.Deployment
-	Treasury   common.Address
-	APIKeys    []APIKey
-	Public     *PublicOrders // or nil
-	Float      protocol.Amount
-	Retention  time.Duration
+	DB      *store.DB
+	Network protocol.Network
+	// Routes are those of the Network that the replica serves.
+	Routes    []*Route
+	APIKeys   []APIKey
+	Public    *PublicOrders // or nil
+	Retention time.Duration
 	// A queue is full when it takes longer than MaxQueue to send, at SendRate payments a second.
 	MaxQueue time.Duration
 	SendRate int
-
-	// Verify compares the database with the ledgers now, and returns store.ErrStale if it lacks a batch that they have run.
-	Verify func(context.Context) error
-	// CheckUnpaid returns store.ErrNotCancellable if the ledgers show that a payment's ledger reference has made it.
-	CheckUnpaid func(context.Context, payments.Payment) error
-	// Balances returns the treasury's at once, or nil.
-	Balances func() *payments.Balances
 
 	Log      *slog.Logger
 	Registry prometheus.Registerer
@@ -54,14 +43,13 @@ type Options struct {
 type Server struct {
 	Options
 	keys    map[string]*APIKey // by SHA256
-	backlog atomic.Pointer[store.Backlog]
 	warning rate.Sometimes
 	lists   turns
 	// cancels has the turns of each API key, by its name.
 	cancels map[string]turns
 }
 
-// New returns a server. Its caller must call Refresh a few times a second.
+// New returns a server. Its caller must call each route's Refresh a few times a second.
 func New(options Options) *Server {
 	s := &Server{Options: options, keys: map[string]*APIKey{}, warning: rate.Sometimes{Interval: 10 * time.Second}, lists: make(turns, listsAtOnce)}
 	s.cancels = map[string]turns{}
@@ -69,7 +57,6 @@ func New(options Options) *Server {
 		s.cancels[key.Name] = make(turns, cancelsAtOnce)
 		s.keys[strings.ToLower(key.SHA256)] = &key
 	}
-	s.backlog.Store(new(store.Backlog))
 	return s
 }
 

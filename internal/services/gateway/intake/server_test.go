@@ -86,7 +86,7 @@ func TestOneBadPaymentOfManyLeavesTheOthers(t *testing.T) {
 
 func TestACancelIsConfirmedOnlyByACurrentDatabase(t *testing.T) {
 	var verdict atomic.Pointer[error]
-	f := newFixture(t, func(o *Options) { o.Verify = func(context.Context) error { return *verdict.Load() } })
+	f := newFixture(t, func(o *Options) { o.Routes[0].Verify = func(context.Context) error { return *verdict.Load() } })
 	c := f.as("all")
 	id := must.Get(c.Create(t.Context(), "key", toBob(5))).ID
 	for err, code := range map[error]payments.Code{store.ErrStale: payments.NeedsRecovery, errors.New("wss://secret"): payments.Unavailable} {

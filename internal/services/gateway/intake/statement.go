@@ -21,16 +21,21 @@ const missingHeader = "Trestle-Missing"
 var contentTypes = map[payments.Format]string{payments.CSV: "text/csv", payments.JSON: "application/json"}
 
 type periodInput struct {
-	From string `query:"from" required:"true" maxLength:"100" doc:"The period's first second, as a UTC date or an RFC 3339 time."`
-	To   string `query:"to" required:"true" maxLength:"100" doc:"The first second after it."`
+	Route string `query:"route" maxLength:"100" doc:"Each route has its own statement. Without a name, it is the network's first."`
+	From  string `query:"from" required:"true" maxLength:"100" doc:"The period's first second, as a UTC date or an RFC 3339 time."`
+	To    string `query:"to" required:"true" maxLength:"100" doc:"The first second after it."`
 }
 
-func (input *periodInput) parse() (transfer.Period, error) {
+func (s *Server) parsePeriod(input *periodInput) (*Route, transfer.Period, error) {
 	period, err := transfer.ParsePeriod(input.From, input.To, time.UTC)
 	if err != nil {
-		return period, invalid("", "%v", err)
+		return nil, period, invalid("", "%v", err)
 	}
-	return period, nil
+	route, refused := s.route(input.Route)
+	if refused != nil {
+		return nil, period, refused
+	}
+	return route, period, nil
 }
 
 func (s *Server) registerStatements(api huma.API) {
@@ -51,20 +56,20 @@ func (s *Server) registerStatements(api huma.API) {
 }
 
 func (s *Server) statement(ctx context.Context, input *periodInput) (payments.Statement, error) {
-	period, err := input.parse()
+	route, period, err := s.parsePeriod(input)
 	if err != nil {
 		return payments.Statement{}, err
 	}
-	return s.Books.Statement(ctx, period)
+	return route.Books.Statement(ctx, period)
 }
 
 func (s *Server) export(format payments.Format) func(context.Context, *periodInput) (func(huma.Context), error) {
 	return func(ctx context.Context, input *periodInput) (func(huma.Context), error) {
-		period, err := input.parse()
+		route, period, err := s.parsePeriod(input)
 		if err != nil {
 			return nil, err
 		}
-		lines, err := s.Books.Export(ctx, period, format)
+		lines, err := route.Books.Export(ctx, period, format)
 		return func(reply huma.Context) {
 			name := "statement."
 			for _, note := range lines.Missing {

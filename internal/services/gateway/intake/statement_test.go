@@ -22,7 +22,10 @@ import (
 )
 
 func TestAStatementThatCannotBeMadeIsRefusedWithItsCause(t *testing.T) {
-	f := newFixture(t, func(o *Options) { o.Books = &statement.Books{Store: o.Store, Accounts: []common.Address{o.Treasury}} })
+	f := newFixture(t, func(o *Options) {
+		r := o.Routes[0]
+		r.Books = &statement.Books{Store: r.Store, Accounts: []common.Address{r.Treasury}}
+	})
 	must.NoError(t, errors.Join(f.Store.SaveHoldings(t.Context(), protocol.Brindle, 1, store.Holdings{}), f.Store.PruneBooks(t.Context(), -time.Second)))
 	for _, path := range []string{"GET /v1/statement", "GET /v1/statement/lines.csv", "GET /v1/statement/lines.json"} {
 		for query, want := range map[string]payments.Error{

@@ -63,7 +63,7 @@ func TestAKeyThatAProxyHasJoinedIsRefused(t *testing.T) {
 func TestOneAPIKeysCancellationsTakeTurns(t *testing.T) {
 	var begun atomic.Int64
 	f := newFixture(t, func(o *Options) {
-		o.Verify = func(ctx context.Context) error {
+		o.Routes[0].Verify = func(ctx context.Context) error {
 			if callerOf(ctx).Name == "limited" {
 				defer begun.Add(-1)
 				if begun.Add(1) > cancelsAtOnce {

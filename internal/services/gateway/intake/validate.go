@@ -59,22 +59,22 @@ func scopeOf(r payments.Request) Scope {
 }
 
 // validate refuses a request that no gateway of this bridge could ever have accepted.
-func (s *Server) validate(r payments.Request) *refusal {
+func (r *Route) validate(request payments.Request) *refusal {
 	switch {
-	case r.Direction != protocol.Deposits && r.Direction != protocol.Payouts:
+	case request.Direction != protocol.Deposits && request.Direction != protocol.Payouts:
 		return invalid("direction", "it must be %q or %q", protocol.Deposits, protocol.Payouts)
-	case r.Speed != payments.Standard && r.Speed != payments.Instant:
+	case request.Speed != payments.Standard && request.Speed != payments.Instant:
 		return invalid("speed", "it must be %q or %q", payments.Standard, payments.Instant)
-	case r.Speed == payments.Instant && (r.Order != nil || r.Direction != protocol.Deposits):
+	case request.Speed == payments.Instant && (request.Order != nil || request.Direction != protocol.Deposits):
 		return invalid("speed", "only a deposit from the treasury can be instant")
 	}
-	if refused := cmp.Or(checkText("reference", r.Reference, maxReferenceBytes), checkMetadata(r.Metadata)); refused != nil {
+	if refused := cmp.Or(checkText("reference", request.Reference, maxReferenceBytes), checkMetadata(request.Metadata)); refused != nil {
 		return refused
 	}
-	if r.Order != nil {
-		return s.validateOrder(r)
+	if request.Order != nil {
+		return r.validateOrder(request)
 	}
-	return validateOwn(r)
+	return validateOwn(request)
 }
 
 func validateOwn(r payments.Request) *refusal {
@@ -89,27 +89,27 @@ func validateOwn(r payments.Request) *refusal {
 	return checkText("ledger_reference", r.LedgerReference, maxReferenceBytes)
 }
 
-func (s *Server) validateOrder(r payments.Request) *refusal {
-	switch order := r.Order; {
-	case r.Recipient != common.Address{} || r.Amount != 0 || r.LedgerReference != "":
+func (r *Route) validateOrder(request payments.Request) *refusal {
+	switch order := request.Order; {
+	case request.Recipient != common.Address{} || request.Amount != 0 || request.LedgerReference != "":
 		return invalid("order", "an order has its own recipient, amount and reference, so leave out recipient, amount and ledger_reference")
-	case r.Direction != order.Direction:
-		return invalid("order.direction", "it is %q, and the payment's direction is %q", order.Direction, r.Direction)
+	case request.Direction != order.Direction:
+		return invalid("order.direction", "it is %q, and the payment's direction is %q", order.Direction, request.Direction)
 	case order.From == common.Address{}:
 		return invalid("order.from", "the sender is required")
-	case order.From == s.Treasury: // SECURITY: it would hold one of the treasury's references without the scope pay, and outside its limits.
+	case order.From == r.Treasury: // SECURITY: it would hold one of the treasury's references without the scope pay, and outside its limits.
 		return invalid("order.from", "it is the treasury, whose payments need a recipient and an amount in place of an order")
 	case order.Amount == 0 || order.Amount > maxAmount:
 		return invalid("order.amount", "an amount above 0 and up to %s is required", maxAmount)
 	case order.Bridge == common.Address{}:
-		return invalid("order.bridge", "the contract that the order is signed for is required, and this bridge is %s", s.Deployment.End(order.Direction.Source()).Bridge)
+		return invalid("order.bridge", "the contract that the order is signed for is required, and this bridge is %s", r.Deployment.End(order.Direction.Source()).Bridge)
 	case !order.FitsBatch():
 		return invalid("order.signature", "the signatures are too long for a batch")
-	case !r.ContractAccount && !order.IsSignedByKey(s.Deployment):
+	case !request.ContractAccount && !order.IsSignedByKey(r.Deployment):
 		return refuse(payments.InvalidSignature, "order.signature",
 			"the key of %s did not sign this order; if that account is a contract, set contract_account", order.From)
 	}
-	return checkText("order.reference", r.Order.Reference, maxReferenceBytes)
+	return checkText("order.reference", request.Order.Reference, maxReferenceBytes)
 }
 
 func checkMetadata(metadata map[string]string) *refusal {
@@ -138,39 +138,39 @@ func checkText(field, text string, maxBytes int) *refusal {
 
 // admit refuses a valid request for a reason that depends on the time, the configuration or the release. The same request may
 // have been accepted before, so the store applies this only to a new key.
-func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refusal {
+func (s *Server) admit(route *Route, caller *APIKey, r payments.Request, now time.Time) *refusal {
 	if r.Order != nil {
-		return s.admitOrder(*r.Order, now)
+		return s.admitOrder(route, *r.Order, now)
 	}
 	if err := transfer.CheckReference(r.LedgerReference); err != nil {
 		return invalid("ledger_reference", "%v", err)
 	}
-	switch err := client.CheckRecipient(s.Deployment, r.Recipient); {
+	switch err := s.checkRecipient(r.Recipient); {
 	case err != nil:
 		return invalid("recipient", "%v", err)
 	case r.Speed == payments.Instant && r.LedgerReference != "": // SECURITY: Brindle would record the text, and Ashgrove could pay it again.
 		return invalid("ledger_reference", "an instant payment cannot have one: leave it out, since the idempotency key pays once for ever, or use the standard speed")
-	case r.Speed == payments.Instant && s.Float == 0:
+	case r.Speed == payments.Instant && route.Float == 0:
 		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
-	case r.Speed == payments.Instant && r.Amount > s.Float: // It would wait for ever, and so would all behind it.
-		return invalid("amount", "an instant payment may be at most the float, which is %s", s.Float)
+	case r.Speed == payments.Instant && r.Amount > route.Float: // It would wait for ever, and so would all behind it.
+		return invalid("amount", "an instant payment may be at most the float, which is %s", route.Float)
 	case caller.MaxAmount != nil && r.Amount > *caller.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
 	}
 	return nil
 }
 
-func (s *Server) admitOrder(order client.Authorization, now time.Time) *refusal {
+func (s *Server) admitOrder(route *Route, order client.Authorization, now time.Time) *refusal {
 	if err := transfer.CheckReference(order.Reference); err != nil {
 		return invalid("order.reference", "%v", err)
 	}
-	if err := client.CheckRecipient(s.Deployment, order.To); err != nil {
+	if err := s.checkRecipient(order.To); err != nil {
 		return invalid("order.to", "%v", err)
 	}
-	if err := client.CheckOrder(s.Deployment, order.Order); err != nil {
+	if err := client.CheckOrder(route.Deployment, order.Order); err != nil {
 		return invalid("order", "%v", err)
 	}
-	switch end := s.Deployment.End(order.Direction.Source()); {
+	switch end := route.Deployment.End(order.Direction.Source()); {
 	case !slices.Contains(end.Ends(), order.Bridge):
 		return invalid("order.bridge", "the order is signed for %s, and this bridge is %s", order.Bridge, end.Bridge)
 	case order.ValidBefore <= uint64(now.Unix()):
@@ -179,4 +179,12 @@ func (s *Server) admitOrder(order client.Authorization, now time.Time) *refusal 
 		return invalid("order.valid_before", "it is in Unix seconds, and may be at most %.0f hours ahead", maxOrderLife.Hours())
 	}
 	return nil
+}
+
+// checkRecipient refuses the contracts of every route, since they share a home ledger.
+func (s *Server) checkRecipient(to common.Address) (err error) {
+	for _, route := range s.Network {
+		err = cmp.Or(err, client.CheckRecipient(route.Deployment, to))
+	}
+	return err
 }

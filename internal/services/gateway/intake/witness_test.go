@@ -25,7 +25,10 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 		defer db.Close()
 		db.RequireWitness()
 		var ran reading.ChainEnd
-		s := New(Options{Store: db, APIKeys: []APIKey{caller}, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
+		route := routeOn(db, protocol.OnlyRoute(protocol.Deployment{}), common.Address{1})
+		route.Verify = func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }
+		must.NoError(t, route.Refresh(ctx))
+		s := New(Options{DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*Route{route}, APIKeys: []APIKey{caller}})
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
 		for queue, request := range map[store.Queue]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
 			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: queue.String(), Queue: queue, Request: request}}}))[0].Payment.ID
@@ -54,7 +57,7 @@ func TestNoPaymentIsTakenLongAfterTheLastLink(t *testing.T) {
 		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
-		s := New(Options{Store: db, MaxQueue: time.Hour, SendRate: 1})
+		s := &Route{Store: db}
 		isRefusedAfter := func(wait time.Duration) bool {
 			time.Sleep(wait)
 			must.NoError(t, s.Refresh(ctx))

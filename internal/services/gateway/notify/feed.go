@@ -1,8 +1,10 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -21,17 +23,14 @@ const (
 type hook struct {
 	name, replica string
 	sender        *webhook.Sender
-	store         *store.Store
+	db            *store.DB
+	events        *stream
 	log           *slog.Logger
-}
-
-func (h *hook) lag(ctx context.Context) (time.Duration, error) {
-	return h.store.WebhookLag(ctx, h.name)
 }
 
 func (h *hook) run(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, renewEvery) {
-		feed, err := h.store.LeaseFeed(ctx, h.name, h.replica, leaseLife)
+		feed, err := h.db.LeaseFeed(ctx, h.name, h.replica, leaseLife)
 		if err == nil {
 			err = h.takeTurn(ctx, feed)
 		}
@@ -45,7 +44,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, source{feed}) })
+	sending.Go(func() { h.sender.Run(turn, source{feed, h.events}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -59,27 +58,39 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 }
 
 // source is a webhook.Source and a webhook.Keeper. Its rounds need no salt, since no two events have one number.
-type source struct{ *store.Feed }
+type source struct {
+	*store.Feed
+	events *stream
+}
 
 // Next implements webhook.Source.
 func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ error) {
-	events, err := s.Begin(ctx, most)
-	if err != nil || len(events) == 0 {
+	position, begun := s.Position()
+	events, err := s.events.after(ctx, position, cmp.Or(begun, most), begun != 0)
+	if errors.Is(err, store.ErrPruned) {
+		return round, cmp.Or(s.Save(ctx, 0), fmt.Errorf("events after %d were pruned before the webhook received them", position))
+	} else if err != nil || len(events) == 0 {
 		return round, err
+	}
+	if len(events) != begun {
+		if err := s.Begin(ctx, len(events)); err != nil {
+			return round, err
+		}
 	}
 	subjects := make([]string, len(events))
 	for i := range events {
-		subjects[i] = events[i].Payment.ID
+		subjects[i] = events[i].Subject
 	}
 	behind, err := s.Behind(ctx, subjects)
 	if err != nil {
 		return round, err
 	}
-	for i, subject := range subjects {
-		round.Events = append(round.Events, webhook.NewEvent(subject, &events[i]))
+	round.Events = make([]webhook.Event, len(events))
+	for i := range events {
+		round.Events[i] = events[i].Event
 		round.Events[i].IsBehind = behind.Bit(i) == 1
 	}
-	last := events[len(events)-1].Number
+	last := events[len(events)-1].number
 	round.DoneExcept = func(ctx context.Context, aside []webhook.Kept) error { return s.SaveExcept(ctx, last, aside) }
 	return round, nil
 }

@@ -5,74 +5,87 @@ package notify
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-const reportEvery = time.Minute
+const measureEvery, reportEvery = time.Second, time.Minute
 
 // Notifier runs on every replica.
 type Notifier struct {
-	store       *store.Store
+	db          *store.DB
 	hooks       []*hook
 	log         *slog.Logger
 	unlistedLag *prometheus.GaugeVec
+	warning     rate.Sometimes
 }
 
 // New reads the webhooks' secrets, and registers their metrics.
-func New(s *store.Store, configs []webhook.Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
-	n := &Notifier{store: s, log: log, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
+func New(db *store.DB, configs []webhook.Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
+	n := &Notifier{db: db, log: log, warning: rate.Sometimes{Interval: reportEvery}, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "trestle_gateway_unlisted_webhook_lag_seconds", Help: "The age of the oldest event that is kept for a webhook which this replica does not list.",
 	}, []string{"webhook"})}
+	events := &stream{read: db.Events, reading: make(chan struct{}, 1)}
+	// However many webhooks have a backlog, they leave half of the cores to the payments.
+	cores := webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, config := range configs {
 		sender, err := webhook.NewSender(config, "gateway", time.Now, log, registry)
 		if err != nil {
 			return nil, err
 		}
-		n.hooks = append(n.hooks, &hook{name: config.Name, replica: replica, sender: sender, store: s, log: log})
+		sender.Cores = cores
+		n.hooks = append(n.hooks, &hook{name: config.Name, replica: replica, sender: sender, db: db, events: events, log: log})
 	}
 	return n, nil
 }
 
 // Run sends events until ctx ends.
 func (n *Notifier) Run(ctx context.Context) {
-	var names []string
-	for _, one := range n.hooks {
-		names = append(names, one.name)
-	}
-	for n.store.AddWebhooks(ctx, names) != nil { // The replica reports a database that is down elsewhere.
-		if !service.Sleep(ctx, renewEvery) {
-			return
-		}
-	}
 	var running sync.WaitGroup
 	for _, one := range n.hooks {
 		running.Go(func() { one.run(ctx) })
-		running.Go(func() { one.sender.WatchLag(ctx, one.lag) })
 	}
-	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, reportEvery) {
-		n.reportUnlisted(ctx, names)
+	n.unlistedLag.WithLabelValues("").Set(0) // The metric exists even if there are none.
+	every := reportEvery
+	if len(n.hooks) > 0 {
+		every = measureEvery
+	}
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, every) {
+		if lags, err := n.db.WebhookLags(ctx); err == nil { // The replica reports a database that is down elsewhere.
+			n.report(lags)
+		}
 	}
 	running.Wait()
 }
 
-// reportUnlisted names the webhooks that hold up pruning, and that this replica does not serve. Only an operator knows whether they are retired.
-func (n *Notifier) reportUnlisted(ctx context.Context, listed []string) {
-	stored, _ := n.store.Webhooks(ctx) // The replica reports a database that is down elsewhere.
+// report also names the webhooks that hold up pruning, and that this replica does not serve. Only an operator knows whether they are retired.
+func (n *Notifier) report(lags map[string]time.Duration) {
+	for _, one := range n.hooks {
+		one.sender.SetLag(lags[one.name])
+		delete(lags, one.name)
+	}
+	maps.DeleteFunc(lags, func(_ string, lag time.Duration) bool { return lag <= reportEvery })
 	n.unlistedLag.Reset()
-	n.unlistedLag.WithLabelValues("").Set(0) // The metric exists even if there are none.
-	for _, name := range slices.DeleteFunc(stored, func(name string) bool { return slices.Contains(listed, name) }) {
-		if lag, _ := n.store.WebhookLag(ctx, name); lag > reportEvery {
-			n.unlistedLag.WithLabelValues(name).Set(lag.Seconds())
-			n.log.Warn("events are kept for a webhook that this replica does not list; if it is retired, run `trestle gateway forget-webhook`", "webhook", name)
-		}
+	n.unlistedLag.WithLabelValues("").Set(0)
+	for name, lag := range lags {
+		n.unlistedLag.WithLabelValues(name).Set(lag.Seconds())
+	}
+	if len(lags) > 0 {
+		n.warning.Do(func() {
+			n.log.Warn("events are kept for a webhook that this replica does not list; if it is retired, run `trestle gateway forget-webhook`",
+				"webhook", strings.Join(slices.Sorted(maps.Keys(lags)), ", "))
+		})
 	}
 }

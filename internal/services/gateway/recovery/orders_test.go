@@ -148,7 +148,7 @@ func TestRepeatsOfLostPaymentsCountAgainstNoDailyLimit(t *testing.T) {
 		paid[len(paid)-1].Gas = 1
 		p := w.start(w.loseAndRecover(paid))
 		p.Accept(paid...)
-		if spent := must.Get(p.Store.SpentToday(w.Context(), "")); spent != (store.Spending{}) {
+		if spent := must.Get(p.Store.SpentToday(w.Context(), "", "")); spent != (store.Spending{}) {
 			w.Errorf("they have spent %+v", spent)
 		}
 	})

@@ -90,7 +90,7 @@ func (c Config) doubtEarlier(ctx context.Context, say func(string, ...any)) erro
 			return nil
 		}
 		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
-		return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.Doubted{Why: payment.BeforeUnreadRepair})
+		return c.Store.Review(ctx, store.KeyID(p), payment.Doubted{Why: payment.BeforeUnreadRepair})
 	})
 }
 

@@ -32,9 +32,9 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
 				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
-				return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.FoundPaid{})
+				return c.Store.Review(ctx, store.KeyID(p), payment.FoundPaid{})
 			} else if found == store.EndedOtherwise {
-				return c.Store.EndRecovered(ctx, store.IDOf(p.IdempotencyKey))
+				return c.Store.EndRecovered(ctx, store.KeyID(p))
 			}
 			return nil
 		}); err != nil {
@@ -47,14 +47,14 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
 		isListed := c.isListed(p.IdempotencyKey)
 		if found == store.Ended {
-			if ended = append(ended, store.IDOf(p.IdempotencyKey)); isListed {
+			if ended = append(ended, store.KeyID(p)); isListed {
 				cancelled++
 			}
 			say("ended unpaid before the loss: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 			return nil
 		}
 		if found == store.Orphaned {
-			ended = append(ended, store.IDOf(p.IdempotencyKey))
+			ended = append(ended, store.KeyID(p))
 			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 			return nil
 		}
@@ -62,19 +62,19 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			return nil
 		}
 		if found == store.Stopped {
-			ended = append(ended, store.IDOf(p.IdempotencyKey))
+			ended = append(ended, store.KeyID(p))
 			return nil
 		}
 		if found == store.KeyUsed {
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
-			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
+			return c.Store.CancelRecovered(ctx, store.KeyID(p))
 		}
 		if found == store.Doubtful {
 			if isListed {
 				doubted++
 			}
 			say("in doubt, because a repair has let a like payment stand: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
-			return c.Store.Review(ctx, store.IDOf(p.IdempotencyKey), payment.Doubted{Why: payment.LikeLostOrphan})
+			return c.Store.Review(ctx, store.KeyID(p), payment.Doubted{Why: payment.LikeLostOrphan})
 		}
 		if isListed && p.LedgerReference != "" {
 			if mayBe, err := c.mayBeMade(ctx, p, say); mayBe || err != nil {
@@ -85,7 +85,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			cancelled++
 		}
 		if isListed || found == store.Withheld {
-			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
+			return c.Store.CancelRecovered(ctx, store.KeyID(p))
 		}
 		if left++; !c.PayQueued {
 			say("queued: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
@@ -165,7 +165,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 	for i := range shown {
 		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Stopped, store.Orphaned}, noted[p.IdempotencyKey]) {
 			group.Go(func() error {
-				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
+				order, err := c.Store.Order(ctx, store.KeyID(*p))
 				if err != nil {
 					return err
 				}

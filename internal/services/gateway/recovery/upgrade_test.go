@@ -43,8 +43,8 @@ func TestADatabaseOfSchema2EndsItsPaymentsAndTheyCanBeRecovered(t *testing.T) {
 		p.Await(payments.Cancelled, "", alike("cancelled")[0])
 		p.Await(payments.Succeeded, "", slices.Concat(own, w.orders(1, time.Hour), w.orders(2, time.Hour))...)
 		expectPaidOnce(p)
-		if kept := must.Get(p.Store.Webhooks(w.Context())); len(kept) != 1 {
-			w.Errorf("its webhooks are %q", kept)
+		if kept := must.Get(p.Store.WebhookLags(w.Context())); len(kept) != 1 {
+			w.Errorf("its webhooks are %v", kept)
 		}
 		p.Kill()
 

@@ -68,9 +68,11 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 		old := must.Get(database.Open(filepath.Join(c.folder, "gateway.db"), database.Options{ChecksPages: true}))
 		must.Get(old.Writer.ExecContext(c.t.Context(), `DROP TABLE gateway_entries; DROP TABLE gateway_costs; DROP TABLE gateway_holdings; DROP TABLE gateway_aside;
 			DROP TABLE gateway_aside_subjects; DROP TABLE gateway_old_keys; DROP TABLE gateway_notes; DROP TABLE gateway_debts; DROP TABLE gateway_refusals; DROP TABLE gateway_lost_orphans;
-			DROP TABLE gateway_doubts; DROP TABLE gateway_returns; DROP TABLE gateway_spare_keys; DROP TABLE gateway_checkpoints; DROP TABLE gateway_days; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
+			DROP TABLE gateway_doubts; DROP TABLE gateway_returns; DROP TABLE gateway_spare_keys; DROP TABLE gateway_checkpoints; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed; DROP TABLE gateway_unnoted_refusals;
-			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1), '$.Books', '$.Leases') AS BLOB)`))
+			DROP TABLE gateway_routes; DROP TABLE gateway_receipts; DROP TABLE gateway_arrivals; DROP TABLE gateway_holds; DROP TABLE gateway_last_events; DROP TABLE gateway_spending;
+			DROP TABLE gateway_webhooks; DROP TABLE gateway_feeds; ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
+			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Leases') AS BLOB)`))
 		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
 		time.Sleep(5 * time.Second)

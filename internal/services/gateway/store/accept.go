@@ -6,21 +6,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/payment"
-	"trestle.example/trestle/protocol"
 )
 
-// Spending is what an API key has had accepted in one day, in UTC. A payment counts even if it later fails or is cancelled.
-type Spending struct {
-	Amount protocol.Amount `json:",omitzero"` // from the treasury
-	Gas    uint64          `json:",omitzero"` // for customers' orders
-	// Refusals counts the keys that were refused. Each takes a row for ever, and gas for its note.
-	Refusals int `json:",omitzero"`
-}
+// Accept takes no lock. It decides on a snapshot, and its commit fails if another commit has since changed what it relied on:
+//
+//   - A key has one row of spares, for both of its spellings and all routes.
+//   - A claim has one hold while its payment is an arrival, and after that the payment has a Seq above the snapshot's.
+//   - A limit is checked again by the statement that adds to its sum.
+//   - A route that goes stale changes the fence of every receipt.
+//
+// The loser of such a race decides again. Nothing waits for a replica while that replica thinks.
 
-// Submission asks for a payment. Accept sets its Seq, ID and Created.
+// Submission asks for a payment. Accept sets its ID and Created.
 type Submission struct {
 	Payment
 	// Gas is what sponsoring its order is expected to cost.
@@ -41,125 +44,163 @@ type Acceptance struct {
 	Err error
 }
 
-// candidate is a submission, with all that can be worked out before the lock is taken.
+// candidate is a submission, with what an attempt has decided.
 type candidate struct {
 	Submission
 	claim  claim
 	twin   ID // that of its key's other spelling
-	body   []byte
 	answer Acceptance
 	// isRecalled means that it repeats a lost request. Its note, if it has one, has the fate was.
 	isRecalled bool
 	was        payment.Fate
+	// isAnswered is false while it has to wait until the queue has an arrival that it depends on.
+	isAnswered bool
 }
 
-// isUndescribed reports whether it repeats a stored payment, which has yet to be read.
+// isUndescribed reports whether it repeats a payment that has a Seq, and whose progress has yet to be read.
 func (c *candidate) isUndescribed() bool { return c.answer.IsRepeat && c.answer.Payment.ID == "" }
 
 // Accept returns once the payments are on disk. Concurrent calls share a commit. After an error, any of them may have been stored.
 func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
-	call := &arrival{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
-		one.ID, one.HasOwnID = IDOf(one.Key), true
-		return &candidate{Submission: one, twin: IDOf(Spellings(one.Key)[1]), claim: s.claimOf(one.Payment), body: encodeRow(paymentFormat, &one.Payment)}
+	own := &call{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
+		one.ID, one.HasOwnID = IDIn(one.Account, one.Key), true
+		return &candidate{Submission: one, twin: one.respelled().ID, claim: s.claimOf(one.Payment)}
 	})}
 	select {
-	case s.arrivals <- call:
-	case <-s.closed:
-		return nil, errors.New("the database is closed")
+	case s.calls <- own:
+	case <-s.background.Done():
+		return nil, errClosed
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	select {
-	case err := <-call.done:
+	case err := <-own.done:
 		if err != nil {
 			return nil, err
 		}
-		return mapped(call.candidates, func(c *candidate) Acceptance { return c.answer }), nil
+		return mapped(own.candidates, func(c *candidate) Acceptance { return c.answer }), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (t *session) accept(candidates []*candidate, earlier *precedents) error {
-	if err := cmp.Or(t.state.checkFresh(), t.turnDay()); err != nil {
-		return err
-	}
-	if err := t.sortEarlier(earlier, candidates); err != nil {
-		return err
-	}
-	made, err := lookalikes(t, candidates...)
-	if err != nil {
-		return err
-	}
-	old, err := t.oldKeysLike(candidates)
-	if err != nil {
-		return err
-	}
-	notes, err := notesOf(t, candidates...)
-	if err != nil {
-		return err
-	}
-	texts, err := t.lostTexts(candidates)
-	if err != nil {
-		return err
-	}
-	orphans, err := lostOrphansLike(t, candidates...)
-	if err != nil {
-		return err
-	}
-	var rows []row
-	var stored []Payment
-	for _, c := range candidates {
-		if t.answerRepeat(c, earlier) {
-			continue
-		}
-		if err := earlier.spares.checkNew(c, earlier.refusals, notes, made); err != nil {
+// decision is what one attempt is to commit.
+type decision struct {
+	arrival
+	*precedents
+	refusalRows []row
+	holds       []int64
+	// shown has, by the place of a newcomer, the candidates whose answers need its time.
+	shown   map[*candidate]int
+	placeOf map[ID]int
+	// waiting has the keys of the candidates that are put off.
+	waiting map[ID]bool
+}
+
+// errNeedsLock means that an attempt cannot be made until this process has written with the lock.
+var errNeedsLock = errors.New("it has no receipt that it can build on")
+
+// attempt answers those of some candidates that it can, or changes none of them.
+func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
+	copies := mapped(candidates, func(c *candidate) *candidate { return new(*c) })
+	d := decision{arrival: arrival{token: rand.Uint32()}, shown: map[*candidate]int{}, placeOf: map[ID]int{}, waiting: map[ID]bool{}}
+	var signed *session
+	err := s.transact(ctx, optimistic, func(t *session) (err error) {
+		if d.precedents, err = t.precedents(copies); err != nil {
 			return err
 		}
-		if isLost := t.recognise(c, made) || notes.recall(c); !isLost {
-			c.Refusal = cmp.Or(earlier.refusals.check(c), t.checkOldKeys(c.Payment, old, c.Refusal))
-		}
-		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
-			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
-		}
-		c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), orphans.check(c, made))
-		if c.answer.Err == nil && !c.isRecalled {
-			c.answer.Err = t.spend(c.Submission)
-		}
-		if c.answer.Err == nil {
-			rows, stored = append(rows, t.enqueue(c)), append(stored, c.Payment)
-			if err := t.restoreFate(c); err != nil {
+		for _, c := range copies {
+			if err := t.decide(c, &d); err != nil {
 				return err
 			}
-			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
-				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
-			}
-		} else {
-			t.noteRefusal(c, earlier.refusals)
+		}
+		t.beginWriting()
+		t.save(&d)
+		signed = t
+		return t.commit(nil)
+	})
+	if err != nil {
+		return err
+	}
+	raise(&s.receipt, signed.receipt.version)
+	s.arrived.Add(int64(len(d.newcomers) + len(d.refused)))
+	d.date()
+	for c, place := range d.shown {
+		c.answer.Payment = signed.presentNew(d.newcomers[place].Payment)
+	}
+	for i, c := range copies {
+		if c.isAnswered {
+			*candidates[i] = *c
 		}
 	}
-	t.insert("gateway_payments", rows, "")
-	t.keepSpares(stored)
 	return nil
 }
 
-// restoreFate ends or defers a new payment as its note says, before the next candidate meets its claim.
-func (t *session) restoreFate(c *candidate) (err error) {
-	if c.was != payment.WasAccepted {
-		c.Deferral, err = t.restore(c.Payment, c.was)
+// save writes the tables in the same order as every other attempt, and the rows of each in the order of their keys, so none can deadlock.
+func (t *session) save(d *decision) {
+	t.saveSpares(d.spares)
+	t.transaction.insert("gateway_refusals", d.refusalRows, "ON CONFLICT (id) DO UPDATE SET sent = 0, body = excluded.body")
+	if slices.Sort(d.holds); len(d.holds) > 0 {
+		t.insert("gateway_holds", mapped(d.holds, func(held int64) row { return row{[]int64{held}, []byte{}} }), "")
+		t.exec("INSERT INTO gateway_holds SELECT claim, NULL FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0 AND seq + 0 > $2", d.holds, t.state.Newest.Seq)
 	}
-	return err
+	t.saveSpending(dayOf(t.now), d.allowances)
+	t.saveArrival(&d.arrival)
+	t.sign()
 }
 
-// answerRepeat answers a candidate whose key has been used, and reports whether it has.
-func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
+func (t *session) decide(c *candidate, d *decision) error {
+	contested := mapped(c.claim.contested(c.Queue), claim.short)
+	if c.isAnswered = !d.waiting[c.ID] && !d.waiting[c.twin]; c.isAnswered && t.answerRepeat(c, d) {
+		return nil
+	}
+	if !c.isAnswered || slices.ContainsFunc(contested, func(one int64) bool { return d.isHeld[one] }) {
+		c.isAnswered, d.waiting[c.ID] = false, true
+		return nil
+	}
+	if err := t.checkNew(c, d.precedents); err != nil || c.answer.Err != nil {
+		return err
+	}
+	if isLost := t.recognise(c, d.made) || d.notes.recall(c); !isLost {
+		c.Refusal = cmp.Or(d.refusals.check(c), t.checkOldKeys(c.Payment, d.oldKeys, c.Refusal))
+	}
+	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
+		c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
+	}
+	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, d.claimants), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(c, d.made))
+	if c.answer.Err == nil && !c.isRecalled {
+		c.answer.Err = t.spend(c.Submission, d.allowances)
+	}
+	if c.answer.Err != nil {
+		t.refuse(c, d)
+		return nil
+	}
+	d.shown[c], d.placeOf[c.ID] = len(d.newcomers), len(d.newcomers)
+	d.newcomers = append(d.newcomers, newcomer{c.Payment, c.was})
+	d.byID[c.ID], d.holds = d.newcomers[len(d.newcomers)-1], append(d.holds, contested...)
+	for _, one := range contested {
+		d.isHeld[one] = true
+	}
+	d.spares.add(c.Payment, spare{kind: ofPayment, route: t.store.number, token: d.token, key: c.ID.secondHalf()})
+	return nil
+}
+
+// answerRepeat answers a candidate whose key has been used on this route, and reports whether it has.
+func (t *session) answerRepeat(c *candidate, d *decision) bool {
 	for spelling, id := range [...]ID{c.ID, c.twin} {
-		stored, isStored := earlier.byID[id]
-		switch kept, isKept := earlier.stubs.of(id); {
-		case isStored && isSame(stored, c.Payment):
-			c.Payment, c.answer.IsRepeat = stored, true
-		case isStored:
+		stored, isStored := d.byID[id]
+		place, isOfThisCommit := d.placeOf[id]
+		switch kept, isKept := d.stubs.of(id); {
+		case isStored && !isSame(stored.Payment, c.Payment):
 			c.answer.Err = ErrConflict
+		case isStored && stored.was != payment.WasAccepted:
+			c.isAnswered, d.waiting[c.ID] = false, true
+		case isOfThisCommit:
+			d.shown[c], c.answer.IsRepeat = place, true
+		case isStored:
+			if c.Payment, c.answer.IsRepeat = stored.Payment, true; stored.Seq == 0 {
+				c.answer.Payment = t.presentNew(stored.Payment)
+			}
 		case isKept:
 			c.answer = t.store.answerFrom(kept, Spellings(c.Key)[spelling], c.Payment)
 		default:
@@ -170,80 +211,136 @@ func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
 	return false
 }
 
+// presentNew shows a payment that has no Seq yet.
+func (t *session) presentNew(p Payment) payments.Payment {
+	return t.store.present(p, t.store.claimOf(p).ref, payments.Progress{Status: payments.Queued, Reason: t.state.Queues[p.Queue].Waiting})
+}
+
 // checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.
 func (t *session) checkClaim(c *candidate, all claimants) error {
 	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
 		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was == payment.WasAccepted && isSameOrder(holder, c.Payment)) {
+			if holder.Account != c.Account {
+				return ErrReferenceInUse
+			}
 			return fmt.Errorf("%w: %v", ErrReferenceInUse, holder.ShownID())
 		}
 	}
 	return nil
 }
 
-// precedents are the payments that may have some candidates' keys or claims.
+// precedents is all that a snapshot has of some candidates' keys, claims and limits.
 type precedents struct {
-	withKeys, withClaims []Payment
-	stubs                stubs
-	spares               spares
-	refusals             refusals
-	// sortEarlier sets these.
-	byID      map[ID]Payment
-	claimants claimants
+	byID       map[ID]newcomer // those that are in the queue have their Seqs
+	stubs      stubs
+	spares     spares
+	refusals   refusals
+	claimants  claimants
+	isHeld     map[int64]bool // the claims of arrivals
+	allowances allowances
+	// ofFirstRoute has the keys that route 0 has yet to give their spares.
+	ofFirstRoute map[int64]bool
+
+	// These are empty unless the route has had a recovery, or was upgraded from schema 2.
+	made, oldKeys foundByTag
+	notes         notesByID
+	texts         lostTexts
+	orphans       lostOrphans
 }
 
-// queueEarlier asks for the candidates' precedents, and for the page that new payments will join.
-func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
-	var ids []int64
-	var claims []claim
-	for _, c := range candidates {
-		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Queue)...)
+// precedents takes one round trip for new keys that have no rivals.
+func (t *session) precedents(candidates []*candidate) (*precedents, error) {
+	earlier := &precedents{
+		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
 	}
-	*earlier = precedents{stubs: stubs{}, spares: spares{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
-	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
+	var ids, claims []int64
+	for _, c := range candidates {
+		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, mapped(c.claim.contested(c.Queue), claim.short)...)
+		earlier.allowances.of(c.Account, c.Caller)
+	}
+	var withKeys, withClaims []Payment
+	day, first := t.store.day.Load(), t.on(t.store.base)
+	t.queueState()
+	t.queuePayments(&withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
 	t.queueSpares(earlier.spares, ids)
 	t.queueRefusals(earlier.refusals, ids)
-	t.queuePayments(&earlier.withClaims, "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
-	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
+	t.queueSpending(day, earlier.allowances)
+	if len(claims) > 0 {
+		t.queuePayments(&withClaims, "claim = ANY($1) AND claim <> 0", claims)
+		t.queueSet(earlier.isHeld, "SELECT claim FROM gateway_holds WHERE claim = ANY($1)", claims)
+	}
+	if t.store.number != 0 {
+		first.queueState()
+	}
+	switch err := t.parseState(schemaVersion); {
+	case isMissing(err), err == nil && (t.receipt.version == 0 || t.hasLost()):
+		return nil, errNeedsLock
+	case err != nil:
+		return nil, err
+	case t.state.Stale != "":
+		return nil, t.state.checkFresh()
+	case dayOf(t.now) != day:
+		t.store.day.Store(dayOf(t.now))
+		t.queueSpending(dayOf(t.now), earlier.allowances)
+	}
+	for _, p := range withKeys {
+		earlier.byID[p.ID] = newcomer{Payment: p}
+	}
+	if t.store.number != 0 {
+		var err error
+		if earlier.ofFirstRoute, err = first.unsparedAmong(ids); err != nil {
+			return nil, err
+		}
+	}
+	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
 }
 
-// sortEarlier makes no query unless a candidate with a new key has a rival.
-func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) error {
-	for _, p := range earlier.withKeys {
-		earlier.byID[p.ID] = p
+// addNewcomers makes no query unless a key has a spare and no payment.
+func (t *session) addNewcomers(earlier *precedents, candidates []*candidate) error {
+	isWanted := map[int64]bool{}
+	for _, c := range candidates {
+		for _, id := range [...]ID{c.ID, c.twin} {
+			_, isStored := earlier.byID[id]
+			if own, isSpared := earlier.spares.ofPayment(id); isSpared && !isStored && own.route == t.store.number {
+				isWanted[int64(own.token)] = true
+			}
+		}
+	}
+	pending, err := t.newcomers(slices.Collect(maps.Keys(isWanted)))
+	for _, n := range pending {
+		earlier.byID[n.ID] = n
+	}
+	return err
+}
+
+// addRivals makes no query unless a candidate with a new key has a rival.
+func (t *session) addRivals(earlier *precedents, candidates []*candidate, withClaims []Payment) error {
+	if len(withClaims) == 0 {
+		return nil
 	}
 	isWanted := map[claim]bool{}
 	for _, c := range candidates {
-		if _, isKnown := earlier.byID[c.ID]; !isKnown && len(earlier.withClaims) > 0 {
+		if _, isKnown := earlier.byID[c.ID]; !isKnown {
 			for _, contested := range c.claim.contested(c.Queue) {
 				isWanted[contested] = true
 			}
 		}
 	}
-	var rivals []Payment
-	for _, p := range earlier.withClaims {
-		if isWanted[t.store.claimOf(p)] {
-			rivals = append(rivals, p)
-		}
-	}
+	rivals := slices.DeleteFunc(withClaims, func(p Payment) bool { return !isWanted[t.store.claimOf(p)] })
 	err := t.addDeferrals(rivals)
 	earlier.claimants = t.store.byClaim(rivals)
 	return err
 }
 
-func (t *session) enqueue(c *candidate) row {
-	created := t.dateNext()
-	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
-	t.state.Newest = mark{c.Seq, created}
-	if !c.IsRefill {
-		t.noteUnwitnessed()
-	}
-	if left := &t.state.Unnoted; c.Request.Order != nil {
-		left.First, left.Last = cmp.Or(left.First, c.Seq), c.Seq
-	}
-	t.setSlot(c.Seq, slot{stage: queued, queue: c.Queue, isRefill: c.IsRefill, amount: c.amount()})
-	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Queues[c.Queue].Waiting})
-	return row{[]int64{c.Seq, short(c.ID[:]), c.claim.short(), shortOfText(c.Request.Reference), created}, c.body}
+func (t *session) addLost(earlier *precedents, candidates []*candidate) error {
+	var failures [5]error
+	earlier.made, failures[0] = lookalikes(t, candidates...)
+	earlier.oldKeys, failures[1] = t.oldKeysLike(candidates)
+	earlier.notes, failures[2] = notesOf(t, candidates...)
+	earlier.texts, failures[3] = t.lostTexts(candidates)
+	earlier.orphans, failures[4] = lostOrphansLike(t, candidates...)
+	return cmp.Or(failures[:]...)
 }
 
 func isSame(a, b Payment) bool {
@@ -255,21 +352,4 @@ func (p Payment) canonical() []byte {
 	p.Request.Direction = cmp.Or(p.Request.Direction, p.Queue.direction())
 	p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
 	return encode(requestFormat, &p.Request)
-}
-
-// spend counts a submission against its caller's limits, unless it would pass one.
-func (t *session) spend(s Submission) error {
-	if isLimited := s.Request.Order == nil && s.Daily.Amount != 0 || s.Request.Order != nil && s.Daily.Gas != 0; isLimited && t.state.ClosedDay == t.state.Day {
-		return ErrLimitsClosed
-	}
-	spent := t.state.Spent[s.Caller]
-	if s.Request.Order == nil {
-		if spent.Amount += s.amount(); s.Daily.Amount != 0 && spent.Amount > s.Daily.Amount {
-			return fmt.Errorf("%w: it would have paid %v today (UTC), and may pay %v", ErrLimit, spent.Amount, s.Daily.Amount)
-		}
-	} else if spent.Gas += s.Gas; s.Daily.Gas != 0 && spent.Gas > s.Daily.Gas {
-		return fmt.Errorf("%w: it would have sponsored %d gas today (UTC), and may sponsor %d", ErrLimit, spent.Gas, s.Daily.Gas)
-	}
-	put(&t.state.Spent, s.Caller, spent)
-	return nil
 }

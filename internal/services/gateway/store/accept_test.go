@@ -104,7 +104,7 @@ func TestReplicasThatRaceAcceptEachKeyOnceAndShareLimits(t *testing.T) {
 		answers := f.accept(over, elsewhere)
 		f.is(answers[0].Err, ErrLimit)
 		f.is(answers[1].Err, nil)
-		f.is(f.write(f.Context(), func(t *session) error { t.state.Day--; return nil }), nil)
+		ok(f.db.Writer.Exec("UPDATE gateway_spending SET day = day - 1"))
 		over.Key = "the next day"
 		f.is(f.accept(over)[0].Err, nil)
 	})

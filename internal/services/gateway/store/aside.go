@@ -24,13 +24,13 @@ const leastAsideWait, mostAsideWait = 4 * time.Second, time.Minute
 
 func (f *Feed) key() int64 { return shortOfText(f.name) }
 
-// Behind takes the subjects of the events that Begin returned, and sets the bit of each that a request which is aside has.
+// Behind takes the subjects of the events of a round, and sets the bit of each that a request which is aside has.
 // Until the next Save it returns the same bits on any replica, even if that request is taken, since they shape the round's requests.
 func (f *Feed) Behind(ctx context.Context, subjects []string) (*big.Int, error) {
-	behind, err := reading(ctx, f.store, func(t *session) (*big.Int, error) {
-		if recorded := t.state.Behind[f.name]; recorded != nil {
-			return recorded, nil
-		}
+	if recorded := f.stored.Load().Behind; recorded != nil || !f.mayHaveAside.Load() {
+		return cmp.Or(recorded, new(big.Int)), nil
+	}
+	behind, err := reading(ctx, f.db.base, func(t *session) (*big.Int, error) {
 		names, err := column[[]byte](t, "SELECT name FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2", mapped(subjects, shortOfText), f.key())
 		isHeld, behind := map[string]bool{}, new(big.Int)
 		for _, name := range names {
@@ -46,19 +46,20 @@ func (f *Feed) Behind(ctx context.Context, subjects []string) (*big.Int, error) 
 	if err != nil || behind.Sign() == 0 { // Only a Save sets requests aside, so no bit can be set later.
 		return behind, err
 	}
-	return behind, f.write(ctx, func(t *session) error {
-		put(&t.state.Behind, f.name, behind)
+	return behind, f.write(ctx, func(_ *session, h *hook) error {
+		h.Behind = behind
 		return nil
 	})
 }
 
 // SaveExcept is Save, and also keeps some requests that the webhook has yet to take. It may be repeated.
 func (f *Feed) SaveExcept(ctx context.Context, position int64, aside []webhook.Kept) error {
-	return f.write(ctx, func(t *session) error {
-		isRepeat := t.state.Webhooks[f.name] == position
-		if f.moveTo(t, position); isRepeat || len(aside) == 0 {
+	return f.write(ctx, func(t *session, h *hook) error {
+		isRepeat := h.Position == position
+		if h.Position, h.Round, h.Behind = position, 0, nil; isRepeat || len(aside) == 0 {
 			return nil
 		}
+		f.mayHaveAside.Store(true)
 		last, err := column[int64](t, "SELECT place FROM gateway_aside WHERE webhook = $1 ORDER BY place DESC LIMIT 1", f.key())
 		var requests, subjects []row
 		places := make([]int64, len(aside))
@@ -85,7 +86,10 @@ func (f *Feed) makeDue(t *session, places []int64) {
 
 // Due implements webhook.Keeper.
 func (f *Feed) Due(ctx context.Context, most int) ([]webhook.Kept, error) {
-	return reading(ctx, f.store, func(t *session) (due []webhook.Kept, _ error) {
+	if !f.mayHaveAside.Load() {
+		return nil, nil
+	}
+	return reading(ctx, f.db.base, func(t *session) (due []webhook.Kept, _ error) {
 		scan := func(rows scanner) error {
 			due = append(due, webhook.Kept{})
 			return rows.Scan(&due[len(due)-1].Place, &due[len(due)-1].Request)
@@ -100,7 +104,7 @@ func (f *Feed) Due(ctx context.Context, most int) ([]webhook.Kept, error) {
 
 // Tried implements webhook.Keeper.
 func (f *Feed) Tried(ctx context.Context, taken, failed []int64) error {
-	return f.write(ctx, func(t *session) error {
+	return f.write(ctx, func(t *session, _ *hook) error {
 		t.exec(`UPDATE gateway_aside SET due = $3 + CASE WHEN $3 - since < $4 THEN $4 WHEN $3 - since > $5 THEN $5 ELSE $3 - since END
 			WHERE place = ANY($1) AND webhook = $2`, failed, f.key(), t.now, leastAsideWait.Microseconds(), mostAsideWait.Microseconds())
 		freed, err := column[int64](t, "SELECT subject FROM gateway_aside_subjects WHERE place = ANY($1) AND webhook = $2", taken, f.key())
@@ -115,7 +119,7 @@ func (f *Feed) Tried(ctx context.Context, taken, failed []int64) error {
 
 // Hasten implements webhook.Keeper.
 func (f *Feed) Hasten(ctx context.Context) error {
-	return f.write(ctx, func(t *session) error {
+	return f.write(ctx, func(t *session, _ *hook) error {
 		t.exec("UPDATE gateway_aside SET due = $2 WHERE webhook = $1 AND due <> 0 AND due > $2", f.key(), t.now)
 		return nil
 	})
@@ -127,7 +131,7 @@ func (f *Feed) Shrink(ctx context.Context, rest webhook.Kept) error {
 	for _, subject := range rest.Subjects {
 		isLeft[shortOfText(subject)] = true
 	}
-	return f.write(ctx, func(t *session) error {
+	return f.write(ctx, func(t *session, _ *hook) error {
 		freed, err := column[int64](t, "SELECT subject FROM gateway_aside_subjects WHERE place = $1 AND webhook = $2", rest.Place, f.key())
 		if err != nil {
 			return err

@@ -30,7 +30,7 @@ func TestARequestThatIsAsideIsDueOnceNoEarlierOneHasItsSubjects(t *testing.T) {
 		take("a", "bd")
 		take("d")
 		f.equal(ok(feed.Behind(f.Context(), []string{"a", "e"})).Uint64(), uint64(0b01))
-		f.equal(ok(f.WebhookLag(f.Context(), "books")), time.Duration(0))
+		f.equal(ok(f.WebhookLags(f.Context()))["books"], time.Duration(0))
 
 		save(3, "e")
 		f.equal(ok(feed.Behind(f.Context(), []string{"a", "e"})).Uint64(), uint64(0b10))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/fsutil"
@@ -13,13 +14,16 @@ import (
 // BackUp copies an SQLite database to a new file.
 //
 // SECURITY: sqlite3 neither checks nor writes checksums, so a restore of its copy could take damage for data.
-func (s *Store) BackUp(ctx context.Context, path string) error {
-	if s.db.IsPostgres {
+func (db *DB) BackUp(ctx context.Context, path string) error {
+	if db.db.IsPostgres {
 		return errors.New("the database is PostgreSQL, so back it up with pg_basebackup")
 	}
-	if version, err := reading(ctx, s, func(t *session) (int64, error) { return t.version, nil }); err != nil {
+	if isUsed, err := across(ctx, db, func(routes []*session) (bool, error) {
+		err := loadStates(routes...)
+		return slices.ContainsFunc(routes, func(t *session) bool { return t.version > 0 }), err
+	}); err != nil {
 		return err
-	} else if version == 0 {
+	} else if !isUsed {
 		return errors.New("no gateway has used the database; check data_dir")
 	}
 	path, err := filepath.Abs(path) // SQLite takes some other names for URLs.
@@ -29,11 +33,11 @@ func (s *Store) BackUp(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = s.db.Reader.ExecContext(ctx, "VACUUM INTO ?", path); err == nil {
+	if _, err = db.db.Reader.ExecContext(ctx, "VACUUM INTO ?", path); err == nil {
 		return fsutil.SyncDir(filepath.Dir(path))
 	}
 	if database.IsCorrupt(err) {
-		err = errors.Join(errCorrupt, s.MarkStale(ctx, isDamaged))
+		err = errors.Join(errCorrupt, db.MarkAllStale(ctx, isDamaged))
 	}
 	return errors.Join(err, os.Remove(path))
 }

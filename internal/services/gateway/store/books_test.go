@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/big"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,21 +22,19 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		f.is(f.term.Carried(ctx, ended.Number, nil), nil)
 		f.record(open, payments.Sent, open.Members)
 		events, listed := ok(f.Events(ctx, 0, 10)), ok(f.List(ctx, Filter{}))
-		f.is(f.write(ctx, func(t *session) error {
-			for _, table := range []string{"gateway_entries", "gateway_costs", "gateway_holdings", "gateway_aside", "gateway_aside_subjects",
-				"gateway_returns", "gateway_old_keys", "gateway_lost_orphans", "gateway_notes", "gateway_debts", "gateway_refusals", "gateway_unnoted_refusals", "gateway_keys", "gateway_chains", "gateway_origin", "gateway_unwitnessed"} {
-				t.exec("DROP TABLE IF EXISTS " + table)
+		f.downgrade(1, map[string]any{"Webhooks": map[string]int64{"books": events[0].Number}}, func(t *session) {
+			for _, table := range createdTable.FindAllStringSubmatch(strings.Join(t.dueStatements(), ";"), -1) {
+				t.exec("DROP TABLE " + table[1])
 			}
 			t.exec("DROP INDEX gateway_verdicts_by_route")
 			t.exec("ALTER TABLE gateway_verdicts DROP COLUMN route")
 			t.exec("CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due)")
-			t.state.Schema, t.state.Webhooks = 1, map[string]int64{"books": events[0].Number}
-			return nil
-		}), nil)
+		})
 
 		migrated := replicaOf(f, f.location)
 		f.equal(ok(migrated.List(ctx, Filter{})), listed)
-		f.equal(ok(ok(migrated.LeaseFeed(ctx, "books", "replica", time.Minute)).Begin(ctx, 10)), events[1:])
+		position, _ := ok(migrated.LeaseFeed(ctx, "books", "replica", time.Minute)).Position()
+		f.equal(ok(migrated.Events(ctx, position, 10)), events[1:])
 		batches := ok(replicaOf(f, f.location).BatchesAround(ctx, transfer.Period{From: time.Now(), To: time.Now()}))
 		f.equal(ok(migrated.Entries(ctx, batches)), []Entry{{
 			Movement: Movement{Queue: Deposits, Status: payments.Sent, SentIn: 20}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},

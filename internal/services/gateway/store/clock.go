@@ -2,8 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"time"
@@ -12,15 +10,14 @@ import (
 // The database's clock can be wrong for a while, in either direction. Nothing in this file outlasts its correction.
 
 const (
-	// smallStep is how far the clock can go back before payments are dated by it again, and not after the last one.
+	// smallStep is how far the clock can go back before a new era begins.
 	smallStep = time.Second
 	// mostAhead is how far a stored time can be ahead of every clock before it counts as wrong.
 	mostAhead = time.Minute
 )
 
-// clockMigration adds what the API keys spent on the last few days. Until it, events' numbers were the highest time that had been seen.
+// Until clockMigration, events' numbers were the highest time that had been seen.
 var clockMigration = migration{
-	statements: "CREATE TABLE gateway_days (day BIGINT PRIMARY KEY, body BYTEA NOT NULL)",
 	fill: func(t *session) error {
 		t.state.Latest = max(t.state.Newest.Created, t.state.LastEvent)
 		return nil
@@ -45,14 +42,16 @@ type era struct {
 	Offset int64
 }
 
-// dateNext returns the time of the next payment.
-func (t *session) dateNext() int64 {
+// lagOf returns what is to be added to the time of the next payment, so that it comes after the last one of its era.
+func (t *session) lagOf(created int64) int64 {
 	s := &t.state
-	if back := s.Newest.Created - t.now; back > smallStep.Microseconds() {
+	back := s.Newest.Created - created
+	if back > smallStep.Microseconds() {
 		s.Eras = append(s.Eras, era{First: s.Newest.Seq + 1, Offset: s.offset() + back + 1})
-		return t.now
+		return 0
 	}
-	return max(t.now, s.Newest.Created+1)
+	s.MostLag = max(s.MostLag, back+1)
+	return max(back+1, 0)
 }
 
 func (s *state) offset() int64 {
@@ -90,39 +89,6 @@ func (t *session) pruneEras(int64) (bool, error) {
 		t.state.Eras = t.state.Eras[1:]
 	}
 	return false, err
-}
-
-// SpentToday returns what counts against an API key's daily limits.
-func (s *Store) SpentToday(ctx context.Context, caller string) (Spending, error) {
-	return reading(ctx, s, func(t *session) (Spending, error) {
-		spent, err := t.spentToday()
-		return spent[caller], err
-	})
-}
-
-func dayOf(microseconds int64) int64 { return microseconds / (24 * time.Hour).Microseconds() }
-
-func (t *session) spentToday() (spent map[string]Spending, _ error) {
-	if dayOf(t.now) == t.state.Day {
-		return t.state.Spent, nil
-	}
-	bodies, err := column[[]byte](t, "SELECT body FROM gateway_days WHERE day = $1", dayOf(t.now))
-	if len(bodies) > 0 && json.Unmarshal(bodies[0], &spent) != nil {
-		return nil, errCorrupt
-	}
-	return spent, err
-}
-
-// turnDay gives the state today's spending. It keeps that of the day which it leaves, since the clock may come back to it.
-func (t *session) turnDay() error {
-	spent, err := t.spentToday()
-	if today := dayOf(t.now); err == nil && today != t.state.Day {
-		left, _ := json.Marshal(t.state.Spent) // A map of numbers always encodes.
-		t.exec("DELETE FROM gateway_days WHERE day < $1", dayOf(t.earliest())-7)
-		t.insert("gateway_days", []row{{[]int64{t.state.Day}, left}}, "ON CONFLICT (day) DO UPDATE SET body = excluded.body")
-		t.state.Day, t.state.Spent = today, spent
-	}
-	return err
 }
 
 // datedColumns are the stored times that something waits for, or counts a retention from.

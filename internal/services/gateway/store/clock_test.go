@@ -35,7 +35,7 @@ func TestEachDayHasItsOwnLimitWhateverTheClockHasShown(t *testing.T) {
 		one := deposit(fmt.Sprint(i))
 		one.Daily.Amount = 15 * protocol.Unit
 		f.is(f.accept(one)[0].Err, step.want)
-		f.equal(ok(f.SpentToday(t.Context(), "app")).Amount, 10*protocol.Unit)
+		f.equal(ok(f.SpentToday(t.Context(), "", "app")).Amount, 10*protocol.Unit)
 	}
 }
 

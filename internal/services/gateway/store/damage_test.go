@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -72,7 +70,7 @@ func TestNoDamagedPageOfPostgresRepeatsAPayment(t *testing.T) {
 			other.db.Reconnect()
 
 			f.expectStop(deposit(c.key))
-			f.is(errOf(f.GetByKey(t.Context(), c.key)), ErrStale)
+			f.is(errOf(f.GetByKey(t.Context(), "", c.key)), ErrStale)
 			f.is(f.term.Renew(t.Context()), nil)
 			f.is(other.tryAccept("new"), ErrStale)
 		})
@@ -154,7 +152,7 @@ func TestADamagedLogOfACrashedGatewayLosesNothingUnnoticed(t *testing.T) {
 	log[bytes.Index(log, []byte("the damaged one"))] ^= 1
 	f.is(os.WriteFile(f.location, file, 0o600), nil)
 	f.is(os.WriteFile(f.db.LogPath, log, 0o600), nil)
-	f.is(errOf(Inspect(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
+	f.is(errOf(f.inspect()), ErrForeign)
 	f.is(errOf(Open(t.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
 }
 
@@ -201,9 +199,6 @@ func TestAHiddenEventIsMissed(t *testing.T) {
 		f.pay(n, n)
 	}
 	ok(f.db.Writer.Exec("DELETE FROM gateway_events WHERE last = (SELECT min(last) FROM gateway_events)"))
-	var found error
-	if _, err := replicaOf(t, f.location).Events(t.Context(), 0, 10); err == nil {
-		found = errors.New("the events pass for whole")
-	}
-	knownbug.Expect(t, "warder-7", "pass for whole", found)
+	f.is(errOf(f.Events(t.Context(), 0, 10)), errCorrupt)
+	f.is(f.tryAccept("new"), ErrStale)
 }

@@ -1,7 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -10,18 +14,61 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
+// eventsMigration adds the number of each route's last event, and to each row of events the number of the route's event before it.
+// That is 0 in older rows.
+var eventsMigration = migration{
+	statements: `
+CREATE TABLE gateway_last_events (route BIGINT, last BIGINT, PRIMARY KEY (route, last));
+ALTER TABLE gateway_events ADD COLUMN previous BIGINT NOT NULL DEFAULT 0`,
+	postgresOnly: "ALTER TABLE gateway_last_events SET (vacuum_truncate = false)",
+	fill: func(t *session) error {
+		t.exec("DELETE FROM gateway_last_events WHERE route = $1", t.store.number)
+		t.exec("INSERT INTO gateway_last_events VALUES ($1, $2)", t.store.number, t.state.LastEvent)
+		return nil
+	},
+}
+
+const lastEventOfRoute = "(SELECT max(last) FROM gateway_last_events WHERE route = r.number)"
+
+// eventRow is the events of one call of appendEvents.
+type eventRow struct {
+	batch, count int64
+	body         []byte
+}
+
 // announce makes an event of each change, at once or when it is witnessed.
 func (t *session) announce(batch int64, changes []change) { t.appendEvents(batch, t.holdEnds(changes)) }
 
-// appendEvents appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
+// appendEvents has the commit append an event for each change, all in one row.
+func (t *session) appendEvents(batch int64, changes []change) {
+	if len(changes) > 0 {
+		t.events = append(t.events, eventRow{batch, int64(len(changes)), encodeRow(changesFormat, &changes)})
+	}
+}
+
+// saveEvents has the database draw the numbers, in the last moments of the commit. Routes take turns for those moments, so no event
+// appears behind one that has been read.
+//
 // Numbers keep up with the clock's microseconds, so those of a restored database are still higher than any that a reader has seen.
 // They would not be if a clock that was ahead had once raised them.
-func (t *session) appendEvents(batch int64, changes []change) {
-	if len(changes) == 0 {
+func (t *session) saveEvents() {
+	var left int64
+	for _, one := range t.events {
+		left += one.count
+	}
+	if left == 0 {
 		return
 	}
-	t.state.LastEvent = max(t.state.LastEvent, t.earliest()) + int64(len(changes))
-	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encodeRow(changesFormat, &changes))
+	t.lock(eventsLock)
+	t.exec("UPDATE gateway_last_events SET last = greatest((SELECT max("+lastEventOfRoute+") FROM gateway_routes r), last, $1) + $2 WHERE route = $3 AND last = $4",
+		t.earliest(), left, t.store.number, t.state.LastEvent)
+	for i, one := range t.events {
+		left -= one.count
+		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END
+			FROM (SELECT max(last) AS last FROM gateway_last_events WHERE route = $8) AS own`,
+			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number)
+	}
+	t.events = nil
 }
 
 // event is one change of a row of events.
@@ -30,30 +77,62 @@ type event struct {
 	change
 }
 
-// Events returns the first events whose numbers are above a number. Accepting, deferring and sealing a payment make none.
+// Events returns the first events of all routes whose numbers are above a number. Accepting, deferring and sealing a payment make none.
 // It returns ErrPruned if some are gone, unless the number is 0. A limit above 1,000 may not be filled.
-func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
-	return reading(ctx, s, func(t *session) ([]payments.Event, error) { return t.shownEvents(after, limit) })
+func (db *DB) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
+	return across(ctx, db, func(routes []*session) ([]payments.Event, error) { return shownEvents(routes, after, limit) })
 }
 
-func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) {
-	if after != 0 && after < t.state.PrunedEvent {
+func shownEvents(routes []*session, after int64, limit int) ([]payments.Event, error) {
+	if err := loadStates(routes...); err != nil {
+		return nil, err
+	}
+	pruned := slices.Max(mapped(routes, func(t *session) int64 { return t.state.PrunedEvent }))
+	if after != 0 && after < pruned {
 		return nil, ErrPruned
 	}
-	events, err := t.events(after, limit)
-	if err != nil {
-		return nil, err
+	byRoute, until := make([][]event, len(routes)), int64(math.MaxInt64)
+	var numbers []int64
+	for i, t := range routes {
+		events, err := t.readEvents(max(after, pruned), limit)
+		if err != nil {
+			return nil, err
+		}
+		byRoute[i], numbers = events, append(numbers, mapped(events, func(e event) int64 { return e.number })...)
+		if len(events) > 0 && events[len(events)-1].number < t.state.LastEvent { // The route has more, which may come before the others' later ones.
+			until = min(until, events[len(events)-1].number)
+		}
+	}
+	if slices.Sort(numbers); len(numbers) > limit {
+		until = min(until, numbers[limit-1])
+	}
+	shown := []payments.Event{}
+	for i, t := range routes {
+		own, err := t.showEvents(slices.DeleteFunc(byRoute[i], func(e event) bool { return e.number > until }))
+		if shown = append(shown, own...); err != nil {
+			return nil, err
+		}
+	}
+	if len(routes) > 1 {
+		slices.SortFunc(shown, func(a, b payments.Event) int { return cmp.Compare(a.Number, b.Number) })
+	}
+	return shown, nil
+}
+
+func (t *session) showEvents(events []event) ([]payments.Event, error) {
+	if len(events) == 0 {
+		return nil, nil
 	}
 	stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
 	if err != nil {
 		return nil, err
 	}
-	t.needsConfirming = len(events) > 0 // Its reader never asks for a lower number again.
-	shown := make([]payments.Event, len(events))
+	t.needsConfirming = true // Its reader never asks for a lower number again.
 	refs, err := t.refs(events)
 	if err != nil {
 		return nil, err
 	}
+	shown := make([]payments.Event, len(events))
 	for i, e := range events {
 		ref, isMember := refs[place{e.batch, e.seq}]
 		if !isMember || e.Status == payments.Queued {
@@ -67,31 +146,38 @@ func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) 
 	return shown, nil
 }
 
-// events reads at most mostRows rows, since each may name another batch.
-func (t *session) events(after int64, limit int) (events []event, err error) {
+var errEventsMissing = fmt.Errorf("%w: some events are missing", errCorrupt)
+
+// readEvents reads at most mostRows rows, since each may name another batch. The number must not be below the pruned events'.
+func (t *session) readEvents(after int64, limit int) (events []event, err error) {
 	const mostRows = 1_000
 	var read int
-	for atOnce, hasMore := 4, true; err == nil && hasMore && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
-		hasMore = false
+	for atOnce := 4; err == nil && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
+		from := after
 		err = t.each(func(rows scanner) error {
 			var e event
-			var last int64
+			var last, previous int64
 			var body []byte
-			if err := rows.Scan(&last, &e.created, &e.batch, &body); err != nil || len(events) == limit {
+			if err := rows.Scan(&last, &e.created, &e.batch, &body, &previous); err != nil || len(events) == limit {
 				return err
+			} else if previous > after {
+				return errEventsMissing
 			}
 			var changes []change
 			err := decode(changesFormat, body, &changes)
 			for i := range changes {
 				if e.number, e.change = last-int64(len(changes)-1-i), changes[i]; e.number > after && len(events) < limit {
-					events, after, hasMore = append(events, e), e.number, true
+					events, after = append(events, e), e.number
 				}
 			}
 			if read++; read == mostRows {
 				limit = len(events)
 			}
 			return err
-		}, "SELECT last, created, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", after, atOnce)
+		}, "SELECT last, created, batch, body, previous FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", after, atOnce)
+		if err == nil && after == from {
+			err = errEventsMissing
+		}
 	}
 	return events, err
 }

@@ -111,9 +111,9 @@ func TestAReplicaThatFreezesWithTheLockIsEvicted(t *testing.T) {
 	for _, partOfAQuery := range []string{"", "Q\x00\x00\x10\x00SELECT"} {
 		frozen := ok(pgconn.Connect(t.Context(), f.location))
 		defer frozen.Close(t.Context())
-		ok(frozen.Exec(t.Context(), "BEGIN; "+takeLock+"; SET LOCAL idle_in_transaction_session_timeout = 0").ReadAll())
+		ok(frozen.Exec(t.Context(), "BEGIN; "+strings.Replace(takeLock, "$1", "1", 1)+"; SET LOCAL idle_in_transaction_session_timeout = 0").ReadAll())
 		ok(frozen.Conn().Write([]byte(partOfAQuery)))
-		f.is(f.tryDeposit(partOfAQuery)(), nil)
+		f.is(f.catchUp(t.Context()), nil)
 	}
 }
 

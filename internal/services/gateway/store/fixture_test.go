@@ -102,6 +102,7 @@ func (f *fixture) deposits(first, last int) {
 		submissions = append(submissions, deposit(fmt.Sprint(n)))
 	}
 	f.accept(submissions...)
+	f.is(f.catchUp(f.Context()), nil)
 }
 
 func (f *fixture) get(key string) payments.Payment { return ok(f.Get(f.Context(), IDOf(key))) }

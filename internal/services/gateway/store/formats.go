@@ -22,7 +22,14 @@ func paymentFormat(c *coder, p *Payment) {
 	text(c, &p.Key)
 	flaggedQueue(c, &p.Queue, &p.HasOwnID) // Rows of schemas up to 12 may have the next flag set, so it is not free.
 	text(c, &p.Caller)
-	c.flag(&p.IsRefill)
+	hasAccount, hasEntry := p.Account != "", p.entry != entry{}
+	if c.flag(&p.IsRefill, &hasAccount, &hasEntry); hasAccount {
+		text(c, &p.Account)
+	}
+	if hasEntry {
+		number(c, &p.lag)
+		number(c, &p.stamp)
+	}
 	requestFormat(c, &p.Request)
 }
 
@@ -253,7 +260,10 @@ func slotsFormat(c *coder, slots *[pageSize]slot) {
 		s := &slots[i]
 		if number(c, &s.stage); s.stage != vacant {
 			number(c, &s.queue)
-			c.flag(&s.isRefill)
+			hasAccount := s.account != 0
+			if c.flag(&s.isRefill, &hasAccount); hasAccount {
+				number(c, &s.account)
+			}
 			number(c, &s.amount)
 			near(c, &s.batch, &batch)
 		}

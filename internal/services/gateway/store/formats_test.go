@@ -22,7 +22,9 @@ func fill(v reflect.Value, next *int) {
 			return
 		}
 		for i := range v.NumField() {
-			fill(v.Field(i), next)
+			if v.Field(i).CanSet() {
+				fill(v.Field(i), next)
+			}
 		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
@@ -64,7 +66,8 @@ func checkFormat[T any](t *testing.T, format func(*coder, *T), clearUnstored fun
 func TestFormatsKeepEveryField(t *testing.T) {
 	checkFormat(t, paymentFormat, func(p *Payment) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
-		p.Request.Order.NewSince = time.Time{} // No request has it.
+		p.entry, p.Request.Route = entry{lag: 7, stamp: 9}, "" // Each route has its own tables.
+		p.Request.Order.NewSince = time.Time{}                 // No request has it.
 	})
 	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.WasLost = 0, false })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})

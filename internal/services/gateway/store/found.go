@@ -135,7 +135,6 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 
 func (c *candidate) takeAsRetry(hasOwnID bool) {
 	c.Refusal, c.isRecalled, c.HasOwnID = nil, true, hasOwnID
-	c.body = encodeRow(paymentFormat, &c.Payment)
 }
 
 func (p Payment) errRespelled() error {
@@ -150,7 +149,7 @@ func (f Found) doubt() error {
 
 func (p Payment) respelled() Payment {
 	p.Key = Spellings(p.Key)[1]
-	p.ID = IDOf(p.Key)
+	p.ID = IDIn(p.Account, p.Key)
 	return p
 }
 
@@ -206,7 +205,7 @@ const (
 
 // Findings returns what a recovery has found of each of some payments, by its key.
 func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[string]Finding, error) {
-	ids := mapped(shown, func(p payments.Payment) int64 { id := IDOf(p.IdempotencyKey); return short(id[:]) })
+	ids := mapped(shown, func(p payments.Payment) int64 { id := KeyID(p); return short(id[:]) })
 	return reading(ctx, s, func(t *session) (map[string]Finding, error) {
 		stored, err := t.selectPayments("id = ANY($1)", ids)
 		if err != nil {

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 const (
@@ -15,70 +16,50 @@ const (
 	fullGroup = 1_000
 	// groupEvery spaces a busy replica's commits, each of which costs as much as dozens of payments.
 	groupEvery = 15 * time.Millisecond
+	// groupsAtOnce lets commits overlap while the database is far away or its disk is slow.
+	groupsAtOnce = 4
+	// mostArrived bounds what one write has to take in from each replica.
+	mostArrived = 16 * fullGroup
+	// mostAttempts is far more than races take, since each that is lost shows the next attempt its winner.
+	mostAttempts = 40
 )
 
-// arrival is a call of Accept that waits for a commit.
-type arrival struct {
+// call is one of Accept that waits for a commit.
+type call struct {
 	candidates []*candidate
 	done       chan error
 }
 
-// acceptGroups lets one group gather at a time, while earlier ones may still wait for the disk.
+// acceptGroups commits each call together with those that have come by the time that it may begin.
 func (s *Store) acceptGroups(ctx context.Context) {
+	open := make(chan struct{}, groupsAtOnce)
 	for {
 		select {
-		case first := <-s.arrivals:
-			next, gathered := time.Now().Add(groupEvery), make(chan struct{})
-			s.running.Go(func() { s.acceptGroup(ctx, first, sync.OnceFunc(func() { close(gathered) })) })
-			<-gathered
-			service.Sleep(ctx, time.Until(next))
+		case first := <-s.calls:
+			open <- struct{}{}
+			var failure error
+			if s.arrived.Load() > mostArrived {
+				failure = s.catchUp(ctx)
+			}
+			next, group := time.Now().Add(groupEvery), s.gather(first)
+			s.running.Go(func() {
+				defer func() { <-open }()
+				s.acceptGroup(ctx, group, failure)
+			})
+			if len(candidatesOf(group)) < fullGroup {
+				service.Sleep(ctx, time.Until(next))
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// acceptGroup commits a call, and all those that arrive before it asks for the lock.
-func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func()) {
-	group := []*arrival{first}
-	var earlier precedents
-	var hadLock bool
-	err := s.writeAfter(ctx, func(t *session) {
-		group = s.gather(group)
-		t.queueEarlier(&earlier, candidatesOf(group))
-	}, func(t *session) error {
-		hadLock = true
-		onGathered()
-		return t.accept(candidatesOf(group), &earlier)
-	})
-	if !errors.Is(err, ErrStale) {
-		_ = s.noteFault(err)
-	}
-	if !hadLock { // Those who waited through the failure share it, instead of waiting for one each.
-		group = s.gather(group)
-	}
-	onGathered()
-
-	var repeating []*arrival
-	for _, call := range group {
-		if err == nil && slices.ContainsFunc(call.candidates, (*candidate).isUndescribed) {
-			repeating = append(repeating, call)
-		} else {
-			call.done <- err
-		}
-	}
-	if len(repeating) > 0 {
-		err = s.describeRepeats(ctx, slices.DeleteFunc(candidatesOf(repeating), func(c *candidate) bool { return !c.isUndescribed() }))
-	}
-	for _, call := range repeating {
-		call.done <- err
-	}
-}
-
-func (s *Store) gather(group []*arrival) []*arrival {
-	for size := len(candidatesOf(group)); size < fullGroup; {
+func (s *Store) gather(first *call) []*call {
+	group := []*call{first}
+	for size := len(first.candidates); size < fullGroup; {
 		select {
-		case next := <-s.arrivals:
+		case next := <-s.calls:
 			group, size = append(group, next), size+len(next.candidates)
 		default:
 			return group
@@ -87,19 +68,90 @@ func (s *Store) gather(group []*arrival) []*arrival {
 	return group
 }
 
-// describeRepeats may read a batch for each payment, so it runs after the lock has been freed.
+// acceptGroup ends each call as soon as all of its candidates have their answers.
+func (s *Store) acceptGroup(ctx context.Context, group []*call, err error) {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	for err == nil && len(group) > 0 {
+		waiting := slices.DeleteFunc(candidatesOf(group), func(c *candidate) bool { return c.isAnswered })
+		if err = s.commitGroup(ctx, waiting); err != nil {
+			break
+		}
+		if group = endAnswered(group); len(group) == 0 {
+			return
+		}
+		if slices.ContainsFunc(waiting, func(c *candidate) bool { return !c.isAnswered || c.was != payment.WasAccepted }) {
+			err = s.catchUp(ctx)
+		}
+		if err == nil {
+			err = s.describeRepeats(ctx, slices.DeleteFunc(waiting, func(c *candidate) bool { return !c.isUndescribed() }))
+		}
+		if err == nil {
+			for _, c := range candidatesOf(group) {
+				c.was = payment.WasAccepted // The queue has given it its fate.
+			}
+			group = endAnswered(group)
+		}
+	}
+	if !errors.Is(err, ErrStale) && !errors.Is(err, ErrChanged) {
+		_ = s.noteFault(err)
+	}
+	for _, one := range group {
+		one.done <- err
+	}
+}
+
+// endAnswered returns the other calls.
+func endAnswered(group []*call) []*call {
+	return slices.DeleteFunc(group, func(one *call) bool {
+		isOpen := slices.ContainsFunc(one.candidates, func(c *candidate) bool { return !c.isAnswered || c.isUndescribed() || c.was != payment.WasAccepted })
+		if !isOpen {
+			one.done <- nil
+		}
+		return !isOpen
+	})
+}
+
+// commitGroup makes attempts until one has lost no race.
+func (s *Store) commitGroup(ctx context.Context, candidates []*candidate) (err error) {
+	for range mostAttempts {
+		switch err = s.attempt(ctx, candidates); {
+		case errors.Is(err, errNeedsLock):
+			if err := s.catchUp(ctx); err != nil {
+				return err
+			}
+		case !database.IsRace(err):
+			return err
+		}
+	}
+	return err
+}
+
+// describeRepeats may read a batch for each payment, so the calls that have no repeats do not wait for it.
 func (s *Store) describeRepeats(ctx context.Context, repeats []*candidate) error {
+	if len(repeats) == 0 {
+		return nil
+	}
 	return s.read(ctx, func(t *session) error {
 		stored := mapped(repeats, func(c *candidate) Payment { return c.Payment })
+		// SECURITY: the database may have been replaced since the commit, and those Seqs given to others.
+		now, err := t.selectPayments("seq = ANY($1)", seqsOf(stored))
+		if err != nil {
+			return err
+		}
+		isThere := map[mark]bool{}
+		for _, p := range now {
+			isThere[p.mark()] = true
+		}
+		if slices.ContainsFunc(stored, func(p Payment) bool { return !isThere[p.mark()] }) { // It may also have been pruned.
+			return ErrChanged
+		}
 		described, err := t.describe(stored)
 		if err == nil {
 			err = t.maskEnds(stored, described)
 		}
 		t.needsConfirming = false // The group's commit has shown that they are stored.
 		for i, p := range described {
-			if p.Status == "" { // It has been pruned since.
-				return ErrChanged
-			}
 			repeats[i].answer.Payment = p
 			t.needsConfirming = t.needsConfirming || p.Status.Ended()
 		}
@@ -107,6 +159,6 @@ func (s *Store) describeRepeats(ctx context.Context, repeats []*candidate) error
 	})
 }
 
-func candidatesOf(group []*arrival) []*candidate {
-	return slices.Concat(mapped(group, func(call *arrival) []*candidate { return call.candidates })...)
+func candidatesOf(group []*call) []*candidate {
+	return slices.Concat(mapped(group, func(one *call) []*candidate { return one.candidates })...)
 }

@@ -39,7 +39,7 @@ func (s *Store) Check(ctx context.Context) (err error) {
 	case last != nil && time.Since(last.at) <= faultLasts:
 		err = last.err
 	case last != nil || s.needsReceipt():
-		if err = s.write(ctx, func(*session) error { return nil }); err == nil {
+		if err = s.catchUp(ctx); err == nil {
 			s.fault.CompareAndSwap(last, nil)
 		}
 	}
@@ -47,13 +47,6 @@ func (s *Store) Check(ctx context.Context) (err error) {
 		return fmt.Errorf("the database fails: %w", err)
 	}
 	return nil
-}
-
-// peek is read for a database that may have no state, or an older one.
-func (s *Store) peek(ctx context.Context, do func(*session) error) error {
-	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
-	defer cancel()
-	return s.transact(ctx, s.db.Reader, do)
 }
 
 func (t *session) checkStandby() error {
@@ -74,8 +67,8 @@ type Inspection struct {
 	Risks []string
 }
 
-// Inspect says what Open would find in a database that exists. It writes nothing, so an older release can go on using the database.
-func Inspect(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (found Inspection, err error) {
+// Inspect says what a route would find in a database that exists. It writes nothing, so an older release can go on using the database.
+func Inspect(ctx context.Context, location string, route protocol.Route, treasury common.Address) (found Inspection, err error) {
 	var f *file
 	var sums database.Checksums
 	if !database.IsPostgres(location) {
@@ -91,17 +84,17 @@ func Inspect(ctx context.Context, location string, deployment protocol.Deploymen
 			return found, err
 		}
 	}
-	s, err := connect(location, deployment, treasury, sums != database.NoChecksums)
+	db, err := connect(location, sums != database.NoChecksums)
 	if err != nil {
 		return found, err
 	}
-	defer s.db.Close()
-	s.file = f
-	err = s.peek(ctx, func(t *session) error { return t.inspect(&found) })
+	defer db.db.Close()
+	db.file = f
+	err = db.base.peek(ctx, func(t *session) error { return t.inspect(db.viewOf(route, treasury), &found) })
 	return found, err
 }
 
-func (t *session) inspect(found *Inspection) (err error) {
+func (t *session) inspect(route *Store, found *Inspection) (err error) {
 	if t.store.db.IsPostgres {
 		if err := t.checkStandby(); err != nil {
 			return err
@@ -117,14 +110,29 @@ func (t *session) inspect(found *Inspection) (err error) {
 			return err
 		}
 	}
+	all := map[int64]listing{0: {}}
+	if exists, err := t.hasTable("gateway_routes"); err != nil {
+		return err
+	} else if exists {
+		if all, err = t.listings(); err != nil {
+			return err
+		}
+	}
+	if err := route.findIn(all); err != nil {
+		return err
+	}
+	t = t.on(route)
 	if exists, err := t.hasTable("gateway_state"); !exists {
 		return err
 	}
-	if err := t.loadStateFrom(0); err != nil {
+	if err := t.loadAnyState(); err != nil {
 		return err
 	}
 	if found.IsOlder, found.Stale = t.state.Schema < schemaVersion, t.state.Stale; found.IsOlder {
 		return nil
+	}
+	if err := loadStates(t); err != nil {
+		return err
 	}
 	isDump, err := t.isDump()
 	if isDump {

@@ -15,7 +15,7 @@ import (
 )
 
 func (f *fixture) inspect() (Inspection, error) {
-	return Inspect(f.Context(), f.location, protocol.Deployment{}, testTreasury)
+	return Inspect(f.Context(), f.location, protocol.OnlyRoute(protocol.Deployment{}), testTreasury)
 }
 
 func TestInspectingMigratesNothing(t *testing.T) {
@@ -62,7 +62,7 @@ func TestAFullDatabaseFailsItsCheckUntilItHasRoom(t *testing.T) {
 
 func TestNoFlippedBitOfAPaymentGoesUnnoticed(t *testing.T) {
 	onBoth(t, func(f *fixture) {
-		f.accept(deposit("1"))
+		f.deposits(1, 1)
 		var body []byte
 		f.is(f.db.Reader.QueryRow("SELECT body FROM gateway_payments").Scan(&body), nil)
 		for bit := range 8 * len(body) {

@@ -5,19 +5,34 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
+	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
 )
 
 // ID names an idempotency key, or the payment that has one. A key's ID and its payment's ShownID share their first half.
 type ID [16]byte
 
-// IDOf returns the ID of an idempotency key.
-func IDOf(key string) ID {
-	sum := sha256.Sum256([]byte("trestle payment " + key))
+// IDOf returns the ID of an idempotency key of the account that has no name.
+func IDOf(key string) ID { return IDIn("", key) }
+
+// IDIn returns the ID of an account's idempotency key. Accounts share no key, so nothing that is stored or logged by ID needs the account.
+func IDIn(account, key string) ID {
+	prefix := "trestle payment "
+	if account != "" {
+		prefix = "trestle account " + strconv.Quote(account)
+	}
+	sum := sha256.Sum256([]byte(prefix + key))
 	return ID(sum[:])
 }
+
+// KeyID returns the ID of a payment's key.
+func KeyID(p payments.Payment) ID { return IDIn(p.Account, p.IdempotencyKey) }
+
+// accountMark is what a slot has of an account's name. Only the account without one has 0.
+func accountMark(account string) uint64 { return uint64(shortOfText(account)) & (1<<21 - 1) }
 
 // ShownID is the ID that callers see. It depends on the key and the request alone, so it outlives the database.
 //

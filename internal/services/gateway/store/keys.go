@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 // keysMigration adds what is kept for ever of each pruned payment. A row has the stubs of all keys that share its 8 bytes of a hash.
@@ -21,19 +23,17 @@ func Spellings(key string) [2]string {
 	return [...]string{key, strconv.Quote(key)}
 }
 
-// GetByKey is Get for an idempotency key. It returns ErrLost for a key that a recovery has read from a ledger, until its request is repeated.
-func (s *Store) GetByKey(ctx context.Context, key string) (payments.Payment, error) {
-	return reading(ctx, s, func(t *session) (found payments.Payment, err error) {
-		for _, spelling := range Spellings(key) {
-			if found, err = t.show(IDOf(spelling)); !errors.Is(err, ErrNotFound) {
-				return found, err
-			}
+// showByKey is show for a payment of which only the key is known, in either spelling.
+func (t *session) showByKey(p Payment) (found payments.Payment, err error) {
+	for _, id := range [...]ID{p.ID, p.respelled().ID} {
+		if found, err = t.show(id); !errors.Is(err, ErrNotFound) {
+			return found, err
 		}
-		return found, cmp.Or(t.checkNotLost(Payment{Key: key, ID: IDOf(key)}), ErrNotFound)
-	})
+	}
+	return found, cmp.Or(t.checkNotRecovered(p), ErrNotFound)
 }
 
-func (t *session) checkNotLost(p Payment) error {
+func (t *session) checkNotRecovered(p Payment) error {
 	made, err := lookalikes(t, p)
 	if err != nil {
 		return err
@@ -105,7 +105,7 @@ func (t *session) queueStubs(found stubs, ids []int64) {
 	}, "SELECT id, body FROM gateway_keys WHERE id = ANY($1)", ids)
 }
 
-// keepKeys stores the stubs of some ended payments, whose slots are loaded. Nobody repeats a refill.
+// keepKeys stores the stubs of some ended payments, whose slots are loaded.
 func (t *session) keepKeys(seqs []int64) error {
 	ended, err := t.payments(seqs)
 	var rows, clashing []row
@@ -116,11 +116,9 @@ func (t *session) keepKeys(seqs []int64) error {
 			t.state.PrunedDeadline = max(t.state.PrunedDeadline, order.ValidBefore)
 		}
 		kept := stub{p.ID.secondHalf(), p.requestHash(), p.HasOwnID, t.slot(p.Seq).stage, p.Created.UnixMicro()}
-		switch id := short(p.ID[:]); {
-		case p.IsRefill:
-		case isTaken[id]: // One statement cannot write a row twice.
+		if id := short(p.ID[:]); isTaken[id] { // One statement cannot write a row twice.
 			clashing = append(clashing, row{[]int64{id}, encode(stubFormat, &kept)})
-		default:
+		} else {
 			rows, isTaken[id] = append(rows, row{[]int64{id}, encode(stubFormat, &kept)}), true
 		}
 	}
@@ -132,26 +130,48 @@ func (t *session) keepKeys(seqs []int64) error {
 	return err
 }
 
-// whyMissing returns the error for an ID that no stored payment has.
-func (t *session) whyMissing(id ID) error {
-	found, spare := stubs{}, spares{}
-	t.queueStubs(found, []int64{short(id[:])})
-	t.queueSpares(spare, []int64{short(id[:])})
-	if err := t.flush(); err != nil {
-		return err
+// getUnqueued is get for an ID that no payment in the queue has. It may be that of an arrival or of a stub.
+func (t *session) getUnqueued(id ID) (Payment, payments.Payment, error) {
+	fail := func(err error) (Payment, payments.Payment, error) { return Payment{}, payments.Payment{}, err }
+	kept, spared := stubs{}, spares{}
+	t.queueStubs(kept, []int64{short(id[:])})
+	t.queueSpares(spared, []int64{short(id[:])})
+	if err := cmp.Or(t.flush(), t.state.checkFresh()); err != nil {
+		return fail(err)
+	} else if kept, isKept := kept.of(id); isKept {
+		return fail(fmt.Errorf("%w, and its status was %s", ErrForgotten, statuses[kept.end]))
 	}
-	if kept, isKept := found.of(id); isKept {
-		return fmt.Errorf("%w, and its status was %s", ErrForgotten, statuses[kept.end])
+	pending, err := t.newcomers(mapped(spared[short(id[:])].all, func(s spare) int64 { return int64(s.token) }))
+	at := slices.IndexFunc(pending, func(n newcomer) bool { return n.isNamed(id) })
+	switch own, isSpared := spared.ofPayment(id); {
+	case err != nil:
+		return fail(err)
+	case at >= 0 && t.hasLock: // It was acknowledged after this write had begun.
+		return fail(ErrChanged)
+	case at >= 0 && pending[at].was != payment.WasAccepted:
+		return fail(ErrLost)
+	case at >= 0:
+		t.needsConfirming = true
+		return pending[at].Payment, t.presentNew(pending[at].Payment), nil
+	case isSpared && own.route == t.store.number:
+		return fail(errKeyMissing)
 	}
-	return cmp.Or(spare.checkUnused(id), ErrNotFound)
+	return fail(ErrNotFound)
 }
 
 // answerFrom answers a request whose key, in one of its spellings, has been pruned.
 func (s *Store) answerFrom(kept stub, spelling string, p Payment) Acceptance {
-	p.Key, p.ID, p.HasOwnID, p.Created = spelling, IDOf(spelling), kept.hasOwnID, timeOf(kept.created)
+	p.Key, p.ID, p.HasOwnID, p.Created = spelling, IDIn(p.Account, spelling), kept.hasOwnID, timeOf(kept.created)
 	if p.requestHash() != kept.request {
 		return Acceptance{Err: ErrConflict}
 	}
 	reason := payments.Reason{Code: "pruned", Message: "It ended longer ago than the gateway's retention, so only its status is known."}
 	return Acceptance{Payment: s.present(p, s.claimOf(p).ref, payments.Progress{Status: statuses[kept.end], Reason: reason}), IsRepeat: true}
+}
+
+// GetByKey is FindByKey for this route alone.
+func (s *Store) GetByKey(ctx context.Context, account, key string) (payments.Payment, error) {
+	return reading(ctx, s, func(t *session) (payments.Payment, error) {
+		return t.showByKey(Payment{Account: account, Key: key, ID: IDIn(account, key)})
+	})
 }

@@ -55,7 +55,7 @@ func TestAKeyIsTheSameWithAndWithoutQuotes(t *testing.T) {
 			repeat.Key = second
 			answers := f.accept(deposit(first), repeat)
 			made := answers[0].Payment
-			f.equal([]payments.Payment{answers[1].Payment, f.accept(repeat)[0].Payment, ok(f.GetByKey(f.Context(), second))}, []payments.Payment{made, made, made})
+			f.equal([]payments.Payment{answers[1].Payment, f.accept(repeat)[0].Payment, ok(f.GetByKey(f.Context(), "", second))}, []payments.Payment{made, made, made})
 			ok(f.Cancel(f.Context(), IDOf(first)))
 			f.pruneAll()
 			f.equal(f.accept(repeat)[0].Payment.ID, made.ID)

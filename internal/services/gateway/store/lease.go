@@ -84,6 +84,8 @@ type Term struct {
 	holder
 	// heads has what Queued last returned for each queue, so that a payment that waits is read once.
 	heads [len(Queues)]atomic.Pointer[queueHead]
+	// firstPages has each queue's FirstPage, as it was then.
+	firstPages [len(Queues)]atomic.Int64
 	// hasFound says whether gateway_found had rows at that time.
 	hasFound        atomic.Bool
 	followsRecovery atomic.Bool
@@ -108,7 +110,13 @@ type queueHead struct {
 }
 
 // Renew makes the lease last for its whole life again. It returns ErrNotLeader if the term is over.
-func (term *Term) Renew(ctx context.Context) error { return term.write(ctx, term.checkHistory) }
+func (term *Term) Renew(ctx context.Context) error {
+	var firsts [len(Queues)]firstPage
+	return term.writeAfter(ctx, func(t *session) { term.queueFirstPages(t, &firsts) }, func(t *session) error {
+		t.raiseFirstPages(firsts)
+		return term.checkHistory(t)
+	})
+}
 
 func (term *Term) checkHistory(t *session) error {
 	return t.checkHistory(mapped(Queues[:], func(queue Queue) *queueHead { return term.heads[queue].Load() })...)
@@ -123,7 +131,7 @@ func (t *session) checkHistory(heads ...*queueHead) error {
 	}
 	stored, err := t.selectPayments("seq = ANY($1)", mapped(heads, func(h *queueHead) int64 { return h.newest.Seq }))
 	for _, h := range heads {
-		isAnother := func(p Payment) bool { return p.Seq == h.newest.Seq && p.Created.UnixMicro() != h.newest.Created }
+		isAnother := func(p Payment) bool { return p.Seq == h.newest.Seq && p.mark() != h.newest }
 		if t.state.Newest.Seq < h.newest.Seq || slices.ContainsFunc(stored, isAnother) {
 			return fmt.Errorf("%w: the database has lost payments", ErrNotLeader)
 		}

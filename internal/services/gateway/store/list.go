@@ -17,10 +17,16 @@ const (
 	defaultListed, mostListed = 25, 1_000
 	// One call of List looks through at most this many pages, or payments that have a reference.
 	pagesSearched, referencesSearched = 32_768, 2_000
+	// pagesForAccount is how many more it may read, to find those of one account.
+	pagesForAccount = 1_024
 )
 
 // Filter selects payments. Its zero value selects all.
 type Filter struct {
+	// Account, unless it is nil, is the only one whose payments are listed.
+	Account *string
+	// Route is for ListAll.
+	Route                      string
 	Reference, LedgerReference string
 	Status                     payments.Status
 	Direction                  protocol.Direction
@@ -33,46 +39,72 @@ type Filter struct {
 	HasUnwitnessed bool
 }
 
-// List returns payments, by default the newest first. Its work is bounded, so a page may be short or empty and still have a Next.
+// List returns the route's payments, by default the newest first. Its work is bounded, so a page may be short or empty and still have a Next.
 func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
+	part, err := s.listPart(ctx, f)
+	listed := payments.Page{Payments: part.payments}
+	if part.next != 0 {
+		listed.Next = strconv.FormatInt(part.next, 10)
+	}
+	return listed, err
+}
+
+func (f Filter) limit() int { return min(cmp.Or(max(f.Limit, 0), defaultListed), mostListed) }
+
+// listPart is what one route has for a page.
+type listPart struct {
+	payments []payments.Payment
+	seqs     []int64 // theirs
+	// next is the last Seq that has been searched, or 0 if all have, up to newest.
+	next, newest int64
+	stale        error
+}
+
+func (s *Store) listPart(ctx context.Context, f Filter) (part listPart, _ error) {
 	within, err := f.span()
 	if err != nil {
-		return payments.Page{}, err
+		return part, err
 	}
-	f.Limit = min(cmp.Or(max(f.Limit, 0), defaultListed), mostListed)
-	return reading(ctx, s, func(t *session) (listed payments.Page, err error) {
-		search := t.searchPages
-		if f.Reference != "" || f.LedgerReference != "" {
-			search = t.searchReference
-		}
-		seqs, next, err := search(f, within)
-		if err == nil && f.Status == payments.Queued && !f.HasUnwitnessed && t.state.Unwitnessed.HeldSince != 0 {
-			seqs, next, err = t.addEnding(f, within, seqs, next)
-		}
-		if err != nil {
-			return listed, err
-		}
-		var found []Payment
-		for len(seqs) > 0 && len(found) <= f.Limit {
-			part, err := t.payments(seqs[:min(len(seqs), f.Limit+1)])
-			if err != nil {
-				return listed, err
-			}
-			seqs = seqs[len(part):]
-			found = append(found, slices.DeleteFunc(part, f.excludes)...)
-		}
-		if len(found) > f.Limit {
-			found, next = found[:f.Limit], found[f.Limit-1].Seq
-		}
-		if next != 0 {
-			listed.Next = strconv.FormatInt(next, 10)
-		}
-		if listed.Payments, err = t.describe(found); err == nil && !f.HasUnwitnessed {
-			err = t.maskEnds(found, listed.Payments)
-		}
-		listed.Payments = slices.DeleteFunc(listed.Payments, func(p payments.Payment) bool { return f.Status != "" && p.Status != f.Status })
-		return listed, err
+	f.Limit = f.limit()
+	err = s.readCaughtUp(ctx, ofAnything, func(t *session) (err error) {
+		part, err = t.list(f, within)
+		return err
 	})
+	return part, err
+}
+
+func (t *session) list(f Filter, within span) (listPart, error) {
+	search := t.searchPages
+	if f.Reference != "" || f.LedgerReference != "" {
+		search = t.searchReference
+	}
+	seqs, next, err := search(f, within)
+	if err == nil && f.Status == payments.Queued && !f.HasUnwitnessed && t.state.Unwitnessed.HeldSince != 0 {
+		seqs, next, err = t.addEnding(f, within, seqs, next)
+	}
+	var found []Payment
+	for atOnce := f.Limit + 1; err == nil && len(seqs) > 0 && len(found) <= f.Limit; atOnce *= 2 {
+		var some []Payment
+		some, err = t.payments(seqs[:min(len(seqs), atOnce)])
+		seqs, found = seqs[len(some):], append(found, slices.DeleteFunc(some, f.excludes)...)
+	}
+	if err != nil {
+		return listPart{}, err
+	}
+	if len(found) > f.Limit {
+		found, next = found[:f.Limit], found[f.Limit-1].Seq
+	}
+	shown, err := t.describe(found)
+	if err == nil && !f.HasUnwitnessed {
+		err = t.maskEnds(found, shown)
+	}
+	part := listPart{payments: shown[:0], next: next, newest: t.state.Newest.Seq, stale: t.state.checkFresh()}
+	for i := range shown {
+		if f.Status == "" || shown[i].Status == f.Status {
+			part.payments, part.seqs = append(part.payments, shown[i]), append(part.seqs, found[i].Seq)
+		}
+	}
+	return part, err
 }
 
 // addEnding adds to the result of a search the payments that maskEnds shows as queued.
@@ -114,7 +146,8 @@ func (f Filter) kinds() (kinds int64) {
 
 // excludes applies the part of the filter that a slot cannot decide.
 func (f Filter) excludes(p Payment) bool {
-	return f.Reference != "" && f.Reference != p.Request.Reference || f.LedgerReference != "" && f.LedgerReference != p.Request.LedgerReference ||
+	return f.Account != nil && *f.Account != p.Account ||
+		f.Reference != "" && f.Reference != p.Request.Reference || f.LedgerReference != "" && f.LedgerReference != p.Request.LedgerReference ||
 		p.Created.Before(f.From) || !f.Before.IsZero() && !p.Created.Before(f.Before)
 }
 
@@ -182,7 +215,7 @@ func (t *session) searchPages(f Filter, within span) (seqs []int64, next int64, 
 }
 
 func (t *session) searchStretch(f Filter, within stretch) (seqs []int64, next int64, _ error) {
-	first, last, err := t.pageRange(f, within)
+	first, last, doubtful, err := t.pageRange(f, within)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -193,22 +226,30 @@ func (t *session) searchStretch(f Filter, within stretch) (seqs []int64, next in
 		first = last - pagesSearched
 		next = first * pageSize
 	}
-	// Each page has a match, except perhaps those at the two ends.
-	kinds := f.kinds()
+	// Each page has a match, except perhaps the doubtful ones, or if the filter has an account.
+	kinds, most, mark := f.kinds(), f.Limit+3+doubtful, accountMark(*cmp.Or(f.Account, new("")))
+	if f.Account != nil {
+		most += pagesForAccount
+	}
 	numbers, err := column[int64](t, "SELECT number FROM gateway_pages WHERE number >= $1 AND number <= $2 AND kinds & $3 <> 0"+
-		f.orderBy("number")+" LIMIT $4", first, last, kinds, f.Limit+3)
-	for part := range slices.Chunk(numbers, 32) {
-		if err != nil || len(seqs) > f.Limit+2*pageSize {
-			break
-		}
+		f.orderBy("number")+" LIMIT $4", first, last, kinds, most)
+	var read int
+	for atOnce := 4; err == nil && read < len(numbers) && len(seqs) <= f.Limit+(2+doubtful)*pageSize; atOnce = min(2*atOnce, 64) {
+		part := numbers[read:min(read+atOnce, len(numbers))]
 		var pages []*page
 		pages, err = t.selectPages("number = ANY($1)", part)
 		for _, p := range pages {
 			for seq, s := range p.all() {
-				if within.first <= seq && seq <= within.last && kinds&kind(s.stage, s.queue) != 0 {
+				if within.first <= seq && seq <= within.last && kinds&kind(s.stage, s.queue) != 0 && (f.Account == nil || s.account == mark) {
 					seqs = append(seqs, seq)
 				}
 			}
+		}
+		read += len(part)
+	}
+	if read > 0 && (read < len(numbers) || read == most) {
+		if next = numbers[read-1] * pageSize; f.IsOldestFirst {
+			next += pageSize - 1
 		}
 	}
 	if slices.Sort(seqs); !f.IsOldestFirst {
@@ -218,7 +259,8 @@ func (t *session) searchStretch(f Filter, within stretch) (seqs []int64, next in
 }
 
 // pageRange returns the first and last of the pages that exist, and can hold payments of a stretch and of the filter's period.
-func (t *session) pageRange(f Filter, within stretch) (first, last int64, err error) {
+// The last few are doubtful, since they can have only those that lagged.
+func (t *session) pageRange(f Filter, within stretch) (first, last int64, doubtful int, err error) {
 	first, last = within.first/pageSize, within.last/pageSize
 	const lastBegunBefore = "SELECT number FROM gateway_pages WHERE created < $1 ORDER BY created DESC LIMIT 1"
 	narrow := func(query string, argument, otherwise int64) int64 {
@@ -230,9 +272,11 @@ func (t *session) pageRange(f Filter, within stretch) (first, last int64, err er
 		first = max(first, narrow(lastBegunBefore, f.From.UnixMicro()+within.offset+1, 0))
 	}
 	if !f.Before.IsZero() {
-		last = min(last, narrow(lastBegunBefore, f.Before.UnixMicro()+within.offset+1, -1))
+		before := f.Before.UnixMicro() + within.offset + 1
+		last = min(last, narrow(lastBegunBefore, before+t.state.MostLag, -1))
+		doubtful = int(max(last-narrow(lastBegunBefore, before, last), 0))
 	}
 	first = narrow("SELECT number FROM gateway_pages WHERE number >= $1 ORDER BY number LIMIT 1", first, last+1)
 	last = narrow("SELECT number FROM gateway_pages WHERE number <= $1 ORDER BY number DESC LIMIT 1", last, -1)
-	return first, last, err
+	return first, last, doubtful, err
 }

@@ -46,6 +46,7 @@ func (r Queue) IsSponsored() bool { return r >= SponsoredDeposits }
 type Payment struct {
 	Seq      int64 // its place in the order of arrival
 	ID       ID
+	Account  string // "" for the one that has no name
 	Key      string
 	Queue    Queue
 	Request  payments.Request
@@ -58,6 +59,8 @@ type Payment struct {
 	Deferral payments.Reason
 	// IsUnscreened keeps an order from being sent, as a Deferral that withholds it does. It is not stored.
 	IsUnscreened bool
+
+	entry
 }
 
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.

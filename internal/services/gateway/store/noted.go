@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/services/gateway/payment"
 )
@@ -118,13 +117,9 @@ func (t *session) notedFates(seqs []int64) (map[int64]payment.Fate, error) {
 	return fates, err
 }
 
-// restore brings a payment back to its fate, and returns why it is deferred, if it is.
-func (t *session) restore(p Payment, was payment.Fate) (payments.Reason, error) {
-	if err := t.tell(p, payment.Recalled{Fate: was, Now: timeOf(t.now)}, nil); err != nil {
-		return payments.Reason{}, err
-	}
-	verdicts, err := t.verdicts([]int64{p.Seq})
-	return verdicts[p.Seq].Reason, err
+// restore brings a payment back to its fate.
+func (t *session) restore(p Payment, was payment.Fate) error {
+	return t.tell(p, payment.Recalled{Fate: was, Now: timeOf(t.now)}, nil)
 }
 
 // EndRecovered gives a payment that is in no batch the fate of its note.
@@ -145,7 +140,6 @@ func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 		}
 		t.isReview = len(held) > 0
 		n, _ := notes.of(p)
-		_, err = t.restore(p, n.fate(p))
-		return err
+		return t.restore(p, n.fate(p))
 	})
 }

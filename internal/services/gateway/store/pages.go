@@ -51,7 +51,8 @@ type slot struct {
 	queue    Queue
 	isRefill bool
 	amount   protocol.Amount
-	batch    int64 // or 0
+	batch    int64  // or 0
+	account  uint64 // its accountMark
 }
 
 // kind is a bit of its own for each pair of a stage and a queue.
@@ -143,8 +144,13 @@ func (t *session) setSlot(seq int64, s slot) {
 		t.pages[p.number] = p
 	}
 	old := p.slots[seq%pageSize]
-	if queue := &t.state.Queues[s.queue]; s.stage == queued && old.stage > queued {
-		queue.Returned = max(queue.Returned, seq)
+	if queue := &t.state.Queues[s.queue]; s.stage == queued {
+		if queue.Queued == queue.Deferred || p.number < queue.FirstPage {
+			queue.FirstPage = p.number
+		}
+		if old.stage > queued {
+			queue.Returned = max(queue.Returned, seq)
+		}
 	}
 	t.state.count(old, -1)
 	t.state.count(s, 1)
@@ -179,6 +185,7 @@ func (t *session) savePages() {
 			continue
 		}
 		var queues, kinds int64
+		p.isChanged = false
 		for _, s := range p.all() {
 			if s.stage != vacant {
 				kinds |= kind(s.stage, s.queue)

@@ -41,8 +41,10 @@ func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
 
 func (t *session) get(id ID) (Payment, payments.Payment, error) {
 	found, err := t.selectPayments("id = $1", short(id[:]))
-	if found = slices.DeleteFunc(found, func(p Payment) bool { return !p.isNamed(id) }); err != nil || len(found) == 0 {
-		return Payment{}, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), t.whyMissing(id))
+	if err != nil {
+		return Payment{}, payments.Payment{}, err
+	} else if found = slices.DeleteFunc(found, func(p Payment) bool { return !p.isNamed(id) }); len(found) == 0 {
+		return t.getUnqueued(id)
 	}
 	described, err := t.describe(found)
 	if err != nil {
@@ -86,7 +88,7 @@ func (t *session) queuePayments(found *[]Payment, where string, args ...any) {
 			return err
 		}
 		err := decode(paymentFormat, body, p)
-		p.ID, p.Created = IDOf(p.Key), timeOf(created)
+		p.ID, p.Created = IDIn(p.Account, p.Key), timeOf(created-p.lag)
 		return err
 	}, "SELECT seq, created, body FROM gateway_payments WHERE "+where, args...)
 }
@@ -139,9 +141,13 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 // present returns a payment as the API shows it.
 func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) payments.Payment {
 	shown := payments.Payment{
+		Account: p.Account, Route: s.route.Name,
 		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.direction(), Speed: payments.Standard,
 		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
 		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
+	}
+	if shown.Transfer.Route = ""; !s.route.IsFirst && shown.Transfer.Direction != "" {
+		shown.Transfer.Route = s.route.Name
 	}
 	if order := p.Request.Order; order != nil {
 		shown.Sender, shown.Recipient, shown.Sponsored = order.From, order.To, true

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,63 +19,93 @@ import (
 // index, and a plan that was cached while a table was small must use it too.
 const (
 	configure = `SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
+		set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true),
 		set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
 
-	takeLock = configure + `, set_config('lock_timeout', '250ms', true), set_config('synchronous_commit', 'off', true),
-		pg_advisory_xact_lock(1953654131, 1)`
+	// Every write shares the lock 0, only so that evictFrozen can find it.
+	beginWrite = configure + `, set_config('lock_timeout', '250ms', true), set_config('synchronous_commit', 'off', true),
+		pg_advisory_xact_lock_shared(1953654131, 0)`
+	takeLock = "SELECT pg_advisory_xact_lock(1953654131, $1)"
 
 	// confirm adds an empty record to the log. The transaction's commit then waits until the disk and the synchronous standby
 	// have that record, and with it every commit that is visible now.
 	confirm = configure + `, pg_logical_emit_message(true, 'trestle', ''), set_config('client_min_messages', 'warning', true),
 		CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END`
 
-	// evictFrozen ends the session that holds the lock, if it has been waiting for its client. No timeout of the server covers
+	// evictFrozen ends each session that is writing, if it has been waiting for its client. No timeout of the server covers
 	// a client that froze halfway through sending a statement or receiving its rows.
-	evictFrozen = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
-		WHERE locktype = 'advisory' AND classid = 1953654131 AND objid = 1 AND granted AND datname = current_database()
+	evictFrozen = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
+		AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1953654131 AND granted)
 		AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '700ms'`
 
-	lockNotAvailable, undefinedTable = "55P03", "42P01"
+	lockNotAvailable, undefinedTable, undefinedColumn = "55P03", "42P01", "42703"
 )
 
 type postgresTransaction struct {
 	ctx    context.Context
 	conn   *pgx.Conn
 	queued pgx.Batch
+	// hasBegun means that a flush has succeeded, so the transaction has the lock that it began with.
+	hasBegun bool
 }
 
-// onPostgres runs do again if it has not got the lock. Its first flush has then failed.
-func onPostgres(ctx context.Context, pool *sql.DB, isWrite bool, do func(transaction) error) error {
+// onPostgres runs do again if it has not got its lock. Its first flush has then failed.
+func onPostgres(ctx context.Context, pool *sql.DB, how access, do func(transaction) error) error {
 	pooled, err := pool.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer pooled.Close()
 	return pooled.Raw(func(driver any) error {
-		t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn()}
-		if !isWrite {
-			// SECURITY: a standby refuses this level, so no balancer can give the read to one that lacks a payment.
-			return t.run(do, "SERIALIZABLE, READ ONLY", configure)
-		}
 		for {
-			if err := t.run(do, "READ COMMITTED", takeLock, "SET LOCAL lock_timeout = 0"); !hasCode(err, lockNotAvailable) {
-				return err
+			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn()}
+			failure := t.run(how, do)
+			if !hasCode(failure, lockNotAvailable) {
+				return failure
 			}
 			if _, err := t.conn.Exec(ctx, evictFrozen); err != nil {
 				return fmt.Errorf("end the session of a frozen replica: %w", err)
+			} else if t.hasBegun {
+				return failure
 			}
 		}
 	})
 }
 
-func (t *postgresTransaction) run(do func(transaction) error, isolation string, first ...string) error {
+func (t *postgresTransaction) run(how access, do func(transaction) error) error {
 	defer t.rollback()
-	t.queued = pgx.Batch{}
-	t.queue(nil, "BEGIN ISOLATION LEVEL "+isolation)
-	for _, text := range first {
-		t.queue(nil, text)
+	if how <= snapshot {
+		// SECURITY: a standby refuses this level, so no balancer can give the read to one that lacks a payment.
+		t.queue(nil, "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY")
+		t.queue(nil, configure)
+		return do(t)
 	}
+	t.queue(nil, "BEGIN ISOLATION LEVEL READ COMMITTED")
+	t.queue(nil, beginWrite)
+	t.lock(how)
+	t.queue(nil, "SET LOCAL lock_timeout = '2s'") // Any later wait is for a commit's last moments, unless its replica has frozen.
 	return do(t)
+}
+
+func (t *postgresTransaction) lock(id access) { t.queue(nil, takeLock, int32(id)) }
+
+// SECURITY: the session is the one that had the snapshot, so no failover can have taken away what that showed.
+func (t *postgresTransaction) beginWriting() {
+	t.queue(nil, "COMMIT")
+	t.queue(nil, "BEGIN ISOLATION LEVEL READ COMMITTED")
+	t.queue(nil, beginWrite)
+}
+
+func (t *postgresTransaction) given(columns []string, values []int64) (with string, args []any) {
+	var arrays []string
+	for i := range columns {
+		own := make([]int64, len(values)/len(columns))
+		for n := range own {
+			own[n] = values[n*len(columns)+i]
+		}
+		arrays, args = append(arrays, fmt.Sprintf("$%d::BIGINT[]", i+1)), append(args, own)
+	}
+	return fmt.Sprintf("WITH given (%s) AS (SELECT * FROM unnest(%s)) ", strings.Join(columns, ", "), strings.Join(arrays, ", ")), args
 }
 
 // rollback also runs after the context has ended. If it fails, the driver closes the connection.
@@ -118,7 +149,9 @@ func (t *postgresTransaction) flush() error {
 	if t.queued = (pgx.Batch{}); queued.Len() == 0 {
 		return nil
 	}
-	return t.conn.SendBatch(t.ctx, &queued).Close()
+	err := t.conn.SendBatch(t.ctx, &queued).Close()
+	t.hasBegun = t.hasBegun || err == nil
+	return err
 }
 
 // commit frees the lock before it waits for the disk, so that writes share that wait instead of queuing for one each.
@@ -126,11 +159,14 @@ func (t *postgresTransaction) flush() error {
 func (t *postgresTransaction) commit(onUnlocked func()) error {
 	t.queue(nil, "COMMIT AND CHAIN")
 	t.queue(nil, confirm)
-	if err := t.flush(); err != nil {
-		return err
+	if onUnlocked != nil {
+		if err := t.flush(); err != nil {
+			return err
+		}
+		onUnlocked()
 	}
-	onUnlocked()
-	_, err := t.conn.Exec(t.ctx, "COMMIT")
+	t.queue(nil, "COMMIT")
+	err := t.flush()
 	// SECURITY: if somebody cancels the wait for the standby, PostgreSQL reports success and only adds a warning.
 	if warning := database.TakeWarning(t.conn.PgConn()); warning != nil && warning.Routine == "SyncRepWaitForLSN" {
 		return warning
@@ -145,3 +181,6 @@ func hasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && failure.Code == code
 }
+
+// isMissing reports whether PostgreSQL lacks this release's tables, as after a restore under a running replica.
+func isMissing(err error) bool { return hasCode(err, undefinedTable) || hasCode(err, undefinedColumn) }

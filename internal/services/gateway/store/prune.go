@@ -3,12 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 )
 
-// One commit of Prune deletes at most this much, so that it holds up payments for a few milliseconds.
+// One commit of Prune deletes at most this much, so that it holds the lock for a few milliseconds.
 const (
 	pagesAtOnce = 8
 	rowsAtOnce  = 64
@@ -29,10 +28,11 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 		}
 		return t.prune(min(t.longerAgoThan(retention), checkedAt-retention.Microseconds()))
 	})
-	if err != nil {
+	if err == nil {
+		err = s.copySpares(ctx)
+	}
+	if err != nil || s.db.IsPostgres {
 		return err
-	} else if s.db.IsPostgres {
-		return s.copySpares(ctx)
 	}
 	return s.file.checkpoint(ctx, s.db.Writer)
 }
@@ -49,17 +49,20 @@ func (s *Store) writeWhile(ctx context.Context, step func(*session) (bool, error
 }
 
 func (t *session) prune(before int64) (hasDeleted bool, _ error) {
-	positions := slices.Collect(maps.Values(t.state.Webhooks))
 	before = min(before, cmp.Or(t.state.Unwitnessed.HeldSince, before))
-	for _, position := range positions {
-		if unsent, err := t.firstEventAfter(position); err != nil {
+	hooks, err := t.allHooks()
+	if err != nil {
+		return false, err
+	} else if len(hooks) > 0 {
+		var unsent int64
+		t.queueFirstEventAfter(&unsent, slices.MinFunc(hooks, func(a, b *hook) int { return cmp.Compare(a.Position, b.Position) }).Position)
+		if err := t.flush(); err != nil {
 			return false, err
-		} else if unsent != 0 {
-			before = min(before, unsent)
 		}
+		before = min(before, cmp.Or(unsent, before))
 	}
 	// Events name payments, and both name batches.
-	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneCheckpoints, t.pruneEras, t.ageFound} {
+	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches, t.pruneCheckpoints, t.pruneEras, t.pruneSpending, t.ageFound} {
 		if hasDeleted, err := step(before); hasDeleted || err != nil {
 			return hasDeleted, err
 		}

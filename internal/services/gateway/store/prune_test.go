@@ -54,7 +54,7 @@ func TestPruningLeavesOnlyWhatIsRecentOrUnfinished(t *testing.T) {
 func TestPruningWaitsForEveryWebhook(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		ctx := f.Context()
-		f.is(f.AddWebhooks(ctx, []string{"books", "gone"}), nil)
+		f.is(ok(f.LeaseFeed(ctx, "gone", "replica", time.Minute)).Resign(ctx), nil)
 		f.deposits(1, 2)
 		b := f.seal(Deposits, 2)
 		f.record(b, payments.Succeeded, b.Members)
@@ -65,20 +65,13 @@ func TestPruningWaitsForEveryWebhook(t *testing.T) {
 		f.is(feed.Save(ctx, events[1].Number), nil)
 		f.pruneAll()
 		f.equal(ok(f.Events(ctx, 0, 10)), events)
-		f.equal(ok(f.WebhookLag(ctx, "books")), time.Duration(0))
-
-		f.is(replicaOf(f, f.location).AddWebhooks(ctx, []string{"books"}), nil)
-		f.pruneAll()
-		f.equal(ok(f.Events(ctx, 0, 10)), events)
+		f.equal(ok(f.WebhookLags(ctx))["books"], time.Duration(0))
 
 		f.equal(f.ForgetWebhook(ctx, "books") != nil && f.ForgetWebhook(ctx, "typo") != nil, true)
 		f.is(f.ForgetWebhook(ctx, "gone"), nil)
 		f.pruneAll()
 		f.equal(f.rows(), make([]int, 6))
-
-		f.is(feed.Save(ctx, events[0].Number), nil)
-		f.is(errOf(feed.Begin(ctx, 10)), ErrEventsLost)
-		f.is(errOf(feed.Begin(ctx, 10)), nil)
+		f.is(errOf(f.Events(ctx, events[0].Number, 10)), ErrPruned)
 	})
 }
 

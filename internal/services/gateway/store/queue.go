@@ -36,26 +36,44 @@ type QueueBacklog struct {
 	Waiting payments.Reason
 }
 
-// Backlog reads tallies that every commit keeps, so it counts no rows.
-func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
-	return reading(ctx, s, func(t *session) (Backlog, error) {
-		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: t.lack().Unlinked > mostUnlinked}
-		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
-			backlog.Leader = held.Replica
-		}
-		for _, queue := range Queues {
-			oldest, err := t.oldest(queue)
-			if err != nil {
-				return Backlog{}, err
-			}
-			sum := t.state.Queues[queue]
-			backlog.Queues[queue] = QueueBacklog{
-				Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
-				QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest, Waiting: sum.Waiting,
-			}
-		}
-		return backlog, nil
+// Backlog reads the tallies that every write keeps, and adds the arrivals.
+func (s *Store) Backlog(ctx context.Context) (backlog Backlog, err error) {
+	var arrivals []arrival
+	err = s.readAfter(ctx, func(t *session) { t.queueArrivals(&arrivals, "") }, func(t *session) (err error) {
+		backlog, err = t.backlog(arrivals)
+		return err
 	})
+	return backlog, err
+}
+
+func (t *session) backlog(arrivals []arrival) (Backlog, error) {
+	var oldest [len(Queues)]time.Time
+	for _, queue := range Queues {
+		var err error
+		if oldest[queue], err = t.oldest(queue); err != nil {
+			return Backlog{}, err
+		}
+	}
+	for _, a := range arrivals {
+		t.state.noteArrival(&a)
+		for i := range a.newcomers {
+			n := &a.newcomers[i]
+			if t.state.count(slot{stage: queued, queue: n.Queue, isRefill: n.IsRefill, amount: n.amount()}, 1); oldest[n.Queue].IsZero() {
+				oldest[n.Queue] = n.Created
+			}
+		}
+	}
+	backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: t.lack().Unlinked > mostUnlinked}
+	if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
+		backlog.Leader = held.Replica
+	}
+	for queue, sum := range t.state.Queues {
+		backlog.Queues[queue] = QueueBacklog{
+			Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
+			QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest[queue], Waiting: sum.Waiting,
+		}
+	}
+	return backlog, nil
 }
 
 func (t *session) oldest(queue Queue) (none time.Time, _ error) {
@@ -84,7 +102,7 @@ func (term *Term) Queued(ctx context.Context, queue Queue, limit int) (first []P
 // readQueue runs a read of a queue's payments, which may replace what is known of it.
 func (term *Term) readQueue(ctx context.Context, queue Queue, read func(t *session, known *queueHead) error) error {
 	known := cmp.Or(term.heads[queue].Load(), new(queueHead))
-	return term.store.read(ctx, func(t *session) error {
+	return term.store.readCaughtUp(ctx, 1<<queue, func(t *session) error {
 		if t.state.Leases[dispatching].Token != term.token {
 			return ErrNotLeader
 		}
@@ -98,6 +116,7 @@ func (term *Term) readQueue(ctx context.Context, queue Queue, read func(t *sessi
 		term.hasFound.Store(t.state.FoundAt != 0)
 		term.followsRecovery.Store(t.state.RecoveredAt != 0)
 		term.heads[queue].Store(next)
+		term.firstPages[queue].Store(t.state.Queues[queue].FirstPage)
 		return nil
 	})
 }
@@ -132,7 +151,7 @@ func (t *session) head(queue Queue, limit int, known []Payment) ([]Payment, erro
 
 // queuedSeqs returns the first of a queue's Seqs that are above one.
 func (t *session) queuedSeqs(queue Queue, after int64, count int) (seqs []int64, _ error) {
-	for from, atOnce := after/pageSize, 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
+	for from, atOnce := max(after/pageSize, t.state.Queues[queue].FirstPage), 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
 		pages, err := t.selectPages("queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT $3", 1<<queue, from, atOnce)
 		if err != nil || len(pages) == 0 {
 			return seqs, err
@@ -147,6 +166,29 @@ func (t *session) queuedSeqs(queue Queue, after int64, count int) (seqs []int64,
 		}
 	}
 	return seqs, nil
+}
+
+// firstPage is the first page of a queue that a search from some page on has found. That is 0 if it found none.
+type firstPage struct{ from, found int64 }
+
+func (term *Term) queueFirstPages(t *session, firsts *[len(Queues)]firstPage) {
+	for queue := range firsts {
+		own := &firsts[queue]
+		if head := term.heads[queue].Load(); head != nil && len(head.payments) > 0 { // An empty queue gets its FirstPage from its next payment.
+			own.from = term.firstPages[queue].Load()
+			t.queue(func(row scanner) error { return row.Scan(&own.found) },
+				"SELECT number FROM gateway_pages WHERE queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT 1", 1<<queue, own.from)
+		}
+	}
+}
+
+// raiseFirstPages passes over a search that began too late, because a payment has come back to an earlier page.
+func (t *session) raiseFirstPages(firsts [len(Queues)]firstPage) {
+	for queue, first := range firsts {
+		if sum := &t.state.Queues[queue]; first.from <= sum.FirstPage {
+			sum.FirstPage = max(sum.FirstPage, first.found)
+		}
+	}
 }
 
 // SetWaiting says why the payments of a queue cannot go now. A zero reason says that they can.

@@ -95,15 +95,3 @@ func TestAnIdleReplicaNoticesTheLossOfAnothersCommit(t *testing.T) {
 	})
 	c.is(c.tryAccept("a"), ErrStale)
 }
-
-func TestAReplicaWhoseReceiptWasDroppedRaisesNoAlarm(t *testing.T) {
-	f := replicaOf(t, databasetest.Postgres(t))
-	f.deposits(1, 1)
-	for range mostReceipts {
-		other := replicaOf(t, f.location)
-		f.is(other.Check(t.Context()), nil)
-		other.Close()
-	}
-	f.equal(len(ok(reading(t.Context(), f.Store, func(t *session) (receipts, error) { return t.state.Receipts, nil })).Last), mostReceipts)
-	f.is(f.tryAccept("a"), nil)
-}

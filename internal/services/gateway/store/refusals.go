@@ -74,26 +74,24 @@ func (all refusals) check(c *candidate) error {
 	return nil
 }
 
-// noteRefusal stores a candidate's error, if that tells its caller that the key is unpaid.
-func (t *session) noteRefusal(c *candidate, all refusals) {
+// refuse has the commit store a candidate's error, if that tells its caller that the key is unpaid.
+func (t *session) refuse(c *candidate, d *decision) {
 	err, saysLess := c.answer.Err, []error{ErrConflict, ErrOldKeysUnread, payments.QueueFull, payments.Unavailable}
-	refused, isRepeat := errors.AsType[*RefusedError](all.check(c))
+	refused, isRepeat := errors.AsType[*RefusedError](d.refusals.check(c))
 	if c.IsPublic || isRepeat && !refused.isOld || slices.ContainsFunc(saysLess, func(kind error) bool { return errors.Is(err, kind) }) {
 		return
 	}
-	spent := t.state.Spent[c.Caller]
-	if spent.Refusals++; c.Daily.Refusals != 0 && spent.Refusals > c.Daily.Refusals {
+	if _, fits := d.allowances.of(c.Account, c.Caller).add(Spending{Refusals: 1}, c.Daily); !fits {
 		c.answer.Err = fmt.Errorf("%w; this one would be refused because: %s", ErrManyRefusals, err.Error())
 		return
 	}
-	put(&t.state.Spent, c.Caller, spent)
 	if !isRepeat {
 		refused = refusalOf(err)
 	}
 	id := short(c.ID[:])
-	all[id], refused.isOld = refused, false
-	t.insert("gateway_refusals", []row{t.refusalRow(id, refused)}, "ON CONFLICT (id) DO UPDATE SET sent = 0, body = excluded.body")
-	t.askToNoteRefusals(refusalNote(id, refused.Code))
+	d.refusals[id], refused.isOld = refused, false
+	d.refusalRows, d.refused = append(d.refusalRows, t.refusalRow(id, refused)), append(d.refused, refusalNote(id, refused.Code))
+	d.spares.add(c.Payment, spare{kind: ofOtherKey, route: t.store.number})
 }
 
 func refusalOf(err error) *RefusedError {

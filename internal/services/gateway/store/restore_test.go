@@ -119,7 +119,7 @@ func TestAKeyThatIsLostWithoutATraceDoesNotPassItsIDOn(t *testing.T) {
 func TestADumpOfAnOlderSchemaCanBeLoadedOverANewerDatabase(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		f.deposits(1, 1)
-		f.is(f.write(f.Context(), func(t *session) error { t.state.Schema = 3; return nil }), nil) // The later ones only add tables.
+		f.downgrade(3, map[string]any{}, func(*session) {}) // The tables of the later ones stay.
 		restored := replicaOf(f, f.location)
 		f.equal(ok(restored.NeedsRecovery(f.Context())), isCopy)
 		f.equal(restored.get("1").Status, payments.Queued)

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -70,7 +73,7 @@ CREATE INDEX gateway_holdings_by_created ON gateway_holdings (created);
 `
 
 // migration takes a database from one schema to the next. All that are due share one transaction, so none may take time that
-// grows with the database. From its commit on, every transaction of an older replica fails with ErrForeign.
+// grows with the database. Each route has its own schema, and only route 0 runs the statements that name the sharedTables. From its commit on, every transaction of an older replica fails with ErrForeign.
 type migration struct {
 	statements, postgresOnly string
 	// fill runs after the statements of all migrations, since it uses this release's code. It may change the state.
@@ -91,7 +94,8 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
-	joined(finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration),
+	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, spendingMigration, feedsMigration,
+		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration),
 }
 
 // joined makes one migration of the changes of one release.
@@ -113,10 +117,10 @@ func joined(parts ...migration) (all migration) {
 
 var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")
 
-// create checks that a database is empty or this gateway's, and brings it to this release's schema.
+// create checks that a route's tables are missing or this gateway's, and brings them to this release's schema.
 func (s *Store) create(ctx context.Context) error {
 	for tries := 10; ; tries-- {
-		err := s.migrate(ctx)
+		err := s.locked(ctx, (*session).migrate)
 		if !errors.Is(err, errTablesInUse) || tries == 1 {
 			return err
 		}
@@ -128,72 +132,122 @@ func (s *Store) create(ctx context.Context) error {
 	}
 }
 
-func (s *Store) migrate(ctx context.Context) error {
-	return s.locked(ctx, func(t *session) (err error) {
-		defer func() {
-			if hasCode(err, lockNotAvailable) && t.state.Schema > 0 { // Before the state is read, it is the writers' lock.
-				err = errTablesInUse
+// createShared is create for route 0, whichever route this is. Only a database's own gateway may migrate it.
+func (s *Store) createShared(ctx context.Context) error {
+	migrator := s.base
+	err := s.base.peek(ctx, func(t *session) error {
+		exists, err := t.hasTable("gateway_state")
+		if exists {
+			if err = t.loadAnyState(); t.state.Schema <= lastWithoutRoutes {
+				migrator = s.view(0, s.route)
+				migrator.identity = s.identity
 			}
-		}()
-		t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)")
-		if err := t.flush(); err != nil {
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return migrator.create(ctx)
+}
+
+// recreate is create for a route that was open when its tables went.
+func (s *Store) recreate(ctx context.Context) error {
+	if s.identity == "" {
+		return fmt.Errorf("%w: %s", ErrStale, wentBack)
+	} else if err := s.createShared(ctx); err != nil {
+		return err
+	}
+	return s.base.locked(ctx, func(t *session) error { return s.list(t.on(s)) })
+}
+
+func (t *session) migrate() (err error) {
+	defer func() {
+		if hasCode(err, lockNotAvailable) && t.state.Schema > 0 { // Before the state is read, it is the writers' lock.
+			err = errTablesInUse
+		}
+	}()
+	t.lock(routeLock(t.store.number))
+	t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)")
+	if err := t.flush(); err != nil {
+		return err
+	}
+	versions, err := column[int64](t, "SELECT version FROM gateway_state ORDER BY version DESC LIMIT 1")
+	if err != nil {
+		return err
+	} else if len(versions) == 0 {
+		t.exec("INSERT INTO gateway_state (version, body) VALUES (0, $1)", []byte("{}"))
+	}
+	if err := t.loadAnyState(); err != nil || t.state.Schema == schemaVersion && cmp.Or(t.state.Identity, t.store.identity) == t.state.Identity {
+		return err
+	}
+	if t.store.db.IsPostgres { // While it waits for a table, it holds up every older replica.
+		t.exec("SET LOCAL lock_timeout = '100ms'")
+	}
+	if err := t.dropLeftovers(); err != nil {
+		return err
+	}
+	for _, statement := range t.dueStatements() {
+		t.exec(statement)
+		if err := t.flush(); err != nil { // PostgreSQL prepares all statements of a flush before it runs any.
 			return err
 		}
-		versions, err := column[int64](t, "SELECT version FROM gateway_state ORDER BY version DESC LIMIT 1")
+	}
+	for _, step := range migrations[t.state.Schema:] {
+		if err = t.flush(); err == nil && step.fill != nil {
+			err = step.fill(t)
+		}
 		if err != nil {
 			return err
 		}
-		if len(versions) == 0 {
-			body, _ := json.Marshal(state{Identity: s.identity}) // A state always encodes.
-			t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
-		}
-		if err := t.loadStateFrom(0); err != nil || t.state.Schema == schemaVersion {
-			return err
-		}
-		if s.db.IsPostgres { // While it waits for a table, it holds up every older replica.
-			t.exec("SET LOCAL lock_timeout = '100ms'")
-		}
-		if err := t.dropLeftovers(); err != nil {
-			return err
-		}
-		for _, step := range migrations[t.state.Schema:] {
-			if s.db.IsPostgres {
-				step.statements += step.postgresOnly
-			}
-			for statement := range strings.SplitSeq(step.statements, ";") {
-				if strings.TrimSpace(statement) != "" {
-					t.exec(statement)
-				}
-			}
-		}
-		for _, step := range migrations[t.state.Schema:] {
-			if err = t.flush(); err == nil && step.fill != nil {
-				err = step.fill(t)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		t.state.Schema = schemaVersion
-		body, _ := json.Marshal(t.state)
-		t.exec("UPDATE gateway_state SET body = $1", body) // Its version stays, so an old or empty database still shows as one.
-		return nil
-	})
+	}
+	t.state.Schema, t.state.Identity = schemaVersion, cmp.Or(t.state.Identity, t.store.identity)
+	body, _ := json.Marshal(t.state)                   // A state always encodes.
+	t.exec("UPDATE gateway_state SET body = $1", body) // Its version stays, so an old or empty database still shows as one.
+	t.saveEvents()
+	return nil
 }
 
-var createdTable = regexp.MustCompile(`CREATE TABLE (\w+)`)
+// dueStatements returns those of the migrations that the route has yet to run.
+func (t *session) dueStatements() (due []string) {
+	for _, step := range migrations[t.state.Schema:] {
+		if t.store.db.IsPostgres {
+			step.statements += ";" + step.postgresOnly
+		}
+		for statement := range strings.SplitSeq(step.statements, ";") {
+			if strings.TrimSpace(statement) != "" && (t.store.number == 0 || !sharedTables.MatchString(statement)) {
+				due = append(due, statement)
+			}
+		}
+	}
+	return due
+}
+
+var createdTable, laterRoutesTable = regexp.MustCompile(`CREATE TABLE (\w+)`), regexp.MustCompile(`^gateway\d+_`)
+
+const lastWithoutRoutes = 12
 
 // dropLeftovers deals with a dump of an older schema that was loaded over a newer database. The tables that it lacks are not its own.
 func (t *session) dropLeftovers() error {
 	if t.state.Schema == 0 {
 		return nil
 	}
-	for _, step := range migrations[t.state.Schema:] {
-		for _, match := range createdTable.FindAllStringSubmatch(step.statements+step.postgresOnly, -1) {
-			if exists, err := t.hasTable(match[1]); err != nil {
-				return err
-			} else if exists {
-				t.exec("DROP TABLE " + match[1])
+	for _, match := range createdTable.FindAllStringSubmatch(strings.Join(t.dueStatements(), ";"), -1) {
+		if exists, err := t.hasTable(match[1]); err != nil {
+			return err
+		} else if exists {
+			t.exec("DROP TABLE " + match[1])
+			t.state.Stale = isCopy
+		}
+	}
+	if t.store.number == 0 && t.state.Schema <= lastWithoutRoutes {
+		names, err := t.tables()
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if laterRoutesTable.MatchString(name) {
+				t.exec("DROP TABLE " + name)
 				t.state.Stale = isCopy
 			}
 		}
@@ -202,10 +256,13 @@ func (t *session) dropLeftovers() error {
 }
 
 func (t *session) hasTable(name string) (bool, error) {
-	query := "SELECT name FROM sqlite_schema WHERE name = $1"
+	names, err := t.tables()
+	return slices.Contains(names, t.store.rename(name)), err
+}
+
+func (t *session) tables() ([]string, error) {
 	if t.store.db.IsPostgres {
-		query = "SELECT tablename::text FROM pg_tables WHERE schemaname = current_schema() AND tablename = $1"
+		return column[string](t, "SELECT tablename::text FROM pg_tables WHERE schemaname = current_schema()")
 	}
-	names, err := column[string](t, query, name)
-	return len(names) > 0, err
+	return column[string](t, "SELECT name FROM sqlite_schema WHERE type = 'table'")
 }

@@ -12,8 +12,8 @@ import (
 func TestAMigrationThatWaitsForABackupLetsOlderReplicasWrite(t *testing.T) {
 	t.Parallel()
 	_, _, location := databasetest.NewPair(t, "fsync=off")
-	old := &fixture{TB: t, Store: ok(connect(location, protocol.Deployment{}, testTreasury, true))}
-	defer old.closeFiles()
+	old := &fixture{TB: t, Store: ok(connect(location, true)).viewOf(protocol.OnlyRoute(protocol.Deployment{}), testTreasury)}
+	defer old.Close()
 	ok(old.db.Writer.Exec("CREATE TABLE gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL);" + schema + booksSchema))
 	ok(old.db.Writer.Exec("INSERT INTO gateway_state VALUES (1, $1)", ok(json.Marshal(state{Identity: old.identity, Schema: 2}))))
 	backup := ok(old.db.Reader.Begin())
@@ -30,6 +30,6 @@ func TestAMigrationThatWaitsForABackupLetsOlderReplicasWrite(t *testing.T) {
 	old.eventually(func() error {
 		return old.db.Writer.QueryRow("SELECT pid FROM pg_locks WHERE relation = 'gateway_verdicts'::regclass AND NOT granted").Scan(new(int))
 	})
-	wrote := old.transact(t.Context(), old.db.Writer, func(t *session) error { return errOf(column[int64](t, "SELECT seq FROM gateway_verdicts")) })
+	wrote := old.transact(t.Context(), routeLock(0), func(t *session) error { return errOf(column[int64](t, "SELECT seq FROM gateway_verdicts")) })
 	old.is(errors.Join(wrote, backup.Rollback(), <-opened), nil)
 }

@@ -10,38 +10,65 @@ import (
 
 const transactionTimeout = 10 * time.Second
 
-// session is one transaction.
+// session is one route's part of a transaction.
 type session struct {
 	transaction
 	store *Store
+	// confirmed is this process's receipt from before the transaction began.
+	confirmed int64
 
-	version int64
-	now     int64
-	state   state
-	pages   map[int64]*page // those that it has read
+	// The state's query gives these.
+	version, now, lastEvent int64
+	stateBody               []byte
+	receipt                 receipt
+	// oldestRunning is below the number of every arrival that the transaction has not seen.
+	oldestRunning int64
+
+	state  state
+	pages  map[int64]*page // those that it has read
+	events []eventRow      // those that it has yet to append
 	// needsConfirming means that a read shows something that a crash must not take back: an end, or what no ledger shows.
 	needsConfirming bool
+	hasLock         bool
 	isReview        bool // It may be a recovery's, and its ends need notes all the same.
+
+	// receiptsAtStart has confirmed for every route, by its number.
+	receiptsAtStart map[int64]int64
+}
+
+// on returns a route's part of the same transaction.
+func (t *session) on(s *Store) *session {
+	other := &session{transaction: t.transaction, store: s, pages: map[int64]*page{}, receiptsAtStart: t.receiptsAtStart}
+	if s.identity != "" {
+		other.confirmed = t.receiptsAtStart[s.number]
+	}
+	return other
 }
 
 // read runs queries on one snapshot.
 func (s *Store) read(ctx context.Context, do func(*session) error) error {
-	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
-	defer cancel()
-	committed := s.version.Load()
-	return s.transact(ctx, s.db.Reader, func(t *session) error {
-		if err := t.loadState(); err != nil {
+	return s.readAfter(ctx, func(*session) {}, do)
+}
+
+// readAfter is read with some queries that travel with the state's.
+func (s *Store) readAfter(ctx context.Context, queueReads func(*session), do func(*session) error) error {
+	return s.peek(ctx, func(t *session) error {
+		queueReads(t)
+		if err := loadStates(t); err != nil {
 			return err
-		}
-		if t.lacks(committed) {
-			s.db.Reconnect() // It may be reading a primary that has been replaced.
-			return fmt.Errorf("%w: %s", ErrStale, wentBack)
 		}
 		if err := do(t); err != nil || !t.needsConfirming {
 			return err
 		}
-		return t.commit(func() {})
+		return t.commit(nil)
 	})
+}
+
+// peek is read without the state.
+func (s *Store) peek(ctx context.Context, do func(*session) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	return s.transact(ctx, snapshot, do)
 }
 
 func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error)) (result T, err error) {
@@ -52,40 +79,52 @@ func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error))
 	return result, err
 }
 
-// write runs do at most once, with no other write of any replica beside it, and commits the state and pages that it changed.
+// write runs do at most once, with the route's lock and its arrivals taken in, and commits the state, pages and events that it changed.
 // It returns once they are durable, and so is all that do has read.
 func (s *Store) write(ctx context.Context, do func(*session) error) error {
 	return s.writeAfter(ctx, func(*session) {}, do)
 }
 
 // writeAfter is write with some queries that travel with the request for the lock. Every round trip that the lock's holder makes
-// holds up all replicas, and for long if its machine is busy.
+// holds up the route's other writes, and for long if its machine is busy.
 func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do func(*session) error) error {
-	var isEmpty, isOld, isStale bool
-	var version int64
+	var isEmpty, isOld bool
+	var signed *session
+	arrived := s.arrived.Load()
 	err := s.locked(ctx, func(t *session) error {
+		var arrivals []arrival
+		t.queueState()
+		t.queuePending(&arrivals)
 		queueReads(t)
-		if err := t.loadState(); err != nil {
-			isEmpty = hasCode(err, undefinedTable)
+		if err := t.parseState(schemaVersion); err != nil {
+			isEmpty = isMissing(err)
 			return err
 		}
-		if isStale, isOld = t.state.Stale != "", t.lacks(s.version.Load()); isOld {
+		if err := t.takeIn(arrivals); err != nil {
+			return err
+		}
+		if isOld = t.hasLost(); isOld {
 			t.state.Stale, t.state.Leases = wentBack, nil
 		} else if err := do(t); err != nil {
 			return err
 		}
 		t.savePages()
 		t.saveState()
-		version = t.version
+		t.saveEvents()
+		t.sign()
+		signed = t
 		return nil
 	})
 	if err == nil {
-		raise(&s.version, version)
-		s.confirmedAt.Store(new(time.Now()))
-		s.hasMetDamage.CompareAndSwap(isStale, false)
+		raise(&s.receipt, signed.receipt.version)
+		s.wroteAt.Store(new(time.Now()))
+		if s.arrived.Add(-arrived) < 0 { // Another write has counted them too.
+			s.arrived.Store(0)
+		}
+		s.hasMetDamage.CompareAndSwap(signed.state.Stale != "", false)
 	}
 	if isEmpty {
-		err = s.create(ctx)
+		err = s.recreate(ctx)
 	}
 	if (isEmpty || isOld) && err == nil {
 		return s.writeAfter(ctx, queueReads, do)
@@ -103,7 +142,8 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 	}
 	admitNext := sync.OnceFunc(func() { <-s.writing })
 	defer admitNext()
-	return s.transact(ctx, s.db.Writer, func(t *session) error {
+	return s.transact(ctx, routeLock(s.number), func(t *session) error {
+		t.hasLock = true
 		if err := do(t); err != nil {
 			return err
 		}

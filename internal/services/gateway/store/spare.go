@@ -2,13 +2,15 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 )
 
-// spareMigration adds a second record of each key that must not count as new, in pages of its own. A row has the
-// second half of the ID of a payment's key, or nothing for a key that is in one of the otherKeys.
+// spareMigration adds a second record of each key that must not count as new, in pages of its own, for all routes together.
+// A row has the spares of all keys that share its 8 bytes of a hash. It only ever grows, which is how a commit knows that it has won a key.
 //
 // SECURITY: a damaged page can hide a row without an error, and its key would then pay again. A server may have no data_checksums,
 // and those let a page of zeros pass for an empty one. No checksum shows an older version of a page, which a disk that drops a write returns.
@@ -22,6 +24,99 @@ var spareMigration = migration{
 	},
 }
 
+// spareKind says where a key's first record is. Its numbers are stored.
+type spareKind byte
+
+const (
+	ofPayment  spareKind = iota + 1 // in an arrival, a payment or a stub
+	ofOtherKey                      // in one of the otherKeys
+	ofQuoted                        // nowhere. The same key in quotes has a spare, and the two must not both be won at once.
+)
+
+type spare struct {
+	kind  spareKind
+	route int64
+	token uint32 // of the payment's arrival
+	key   half   // of the payment's ID
+}
+
+const spareSize = 15
+
+func (s spare) appendTo(body []byte) []byte {
+	body = binary.BigEndian.AppendUint16(append(body, byte(s.kind)), uint16(s.route))
+	return append(binary.BigEndian.AppendUint32(body, s.token), s.key[:]...)
+}
+
+// spareRow is the spares that a snapshot has under one part of an ID, and then those that a commit is to add.
+type spareRow struct {
+	all  []spare
+	seen int
+}
+
+// spares are by the indexed part of their IDs.
+type spares map[int64]spareRow
+
+func (t *session) queueSpares(found spares, ids []int64) {
+	t.queue(func(rows scanner) error {
+		var id int64
+		var body []byte
+		if err := rows.Scan(&id, &body); err != nil {
+			return err
+		} else if len(body)%spareSize != 0 {
+			return errCorrupt
+		}
+		own := spareRow{seen: len(body) / spareSize}
+		for b := range slices.Chunk(body, spareSize) {
+			own.all = append(own.all, spare{spareKind(b[0]), int64(binary.BigEndian.Uint16(b[1:])), binary.BigEndian.Uint32(b[3:]), half(b[7:])})
+		}
+		found[id] = own
+		return nil
+	}, "SELECT id, body FROM gateway_spare_keys WHERE id = ANY($1)", ids)
+}
+
+// ofPayment returns the spare of the payment that has a key's ID.
+func (all spares) ofPayment(id ID) (_ spare, isSpared bool) {
+	for _, s := range all[short(id[:])].all {
+		if s.kind == ofPayment && s.key == id.secondHalf() {
+			return s, true
+		}
+	}
+	return spare{}, false
+}
+
+// add gives a payment's key a spare, for saveSpares.
+func (all spares) add(p Payment, one spare) {
+	put := func(id ID, one spare) {
+		own := all[short(id[:])]
+		own.all = append(own.all, one)
+		all[short(id[:])] = own
+	}
+	if put(p.ID, one); len(Spellings(p.Key)[1]) < len(p.Key) {
+		put(p.respelled().ID, spare{kind: ofQuoted})
+	}
+}
+
+// saveSpares makes the commit fail as a race unless each row that it adds to is still as it was seen. Almost all rows are new.
+func (t *session) saveSpares(all spares) {
+	bySeen := map[int][]row{}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if own := all[id]; len(own.all) > own.seen {
+			body := make([]byte, 0, len(own.all)*spareSize)
+			for _, s := range own.all {
+				body = s.appendTo(body)
+			}
+			bySeen[own.seen] = append(bySeen[own.seen], row{[]int64{id}, body})
+		}
+	}
+	for _, seen := range slices.Sorted(maps.Keys(bySeen)) {
+		var onConflict string
+		if seen > 0 {
+			onConflict = fmt.Sprintf("ON CONFLICT (id) DO UPDATE SET body = CASE WHEN length(gateway_spare_keys.body) = %d THEN excluded.body END", seen*spareSize)
+		}
+		t.insert("gateway_spare_keys", bySeen[seen], onConflict)
+	}
+}
+
 // keyTable is a table whose first column is the indexed part of a key's ID.
 type keyTable struct{ name, column string }
 
@@ -30,56 +125,42 @@ var otherKeys = []keyTable{{"gateway_refusals", "id"}, {"gateway_notes", "id"}, 
 
 // insert is the transaction's, and gives the rows of the otherKeys their second records.
 func (t *session) insert(table string, rows []row, onConflict string) {
-	t.transaction.insert(table, rows, onConflict)
+	t.transaction.insert(t.store.rename(table), rows, t.store.rename(onConflict))
 	if slices.ContainsFunc(otherKeys, func(other keyTable) bool { return other.name == table }) {
-		t.insertSpares(mapped(rows, func(r row) row { return spareRow(r.integers[0]) }))
+		t.insertSpares(mapped(rows, func(r row) row { return t.spareOf(ofOtherKey, r.integers[0], half{}) }))
 	}
 }
 
-// keepSpares leaves out refills, whose keys are not kept either.
-func (t *session) keepSpares(stored []Payment) {
-	stored = slices.DeleteFunc(stored, func(p Payment) bool { return p.IsRefill })
-	t.insertSpares(mapped(stored, func(p Payment) row { return spareRow(short(p.ID[:]), p.ID[len(half{}):]...) }))
+func (t *session) spareOf(kind spareKind, id int64, key half) row {
+	return row{[]int64{id}, spare{kind: kind, route: t.store.number, key: key}.appendTo(nil)}
 }
-
-func spareRow(id int64, second ...byte) row { return row{[]int64{id}, append([]byte{}, second...)} }
 
 func (t *session) insertSpares(rows []row) {
 	t.insert("gateway_spare_keys", rows, "ON CONFLICT DO NOTHING")
 }
 
-// spares are by the indexed part of their IDs.
-type spares map[int64][]byte
+var (
+	errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missing", errCorrupt)
+	errOtherRoute = fmt.Errorf("%w, on another route", ErrConflict)
+)
 
-func (t *session) queueSpares(found spares, ids []int64) {
-	t.queue(func(rows scanner) error {
-		var id int64
-		var body []byte
-		err := rows.Scan(&id, &body)
-		found[id] = body
-		return err
-	}, "SELECT id, body FROM gateway_spare_keys WHERE id = ANY($1)", ids)
-}
-
-var errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missing", errCorrupt)
-
-// checkUnused is for a key that neither a payment nor a stub has.
-func (all spares) checkUnused(id ID) error {
-	if slices.Equal(all[short(id[:])], id[len(half{}):]) {
-		return errKeyMissing
-	}
-	return nil
-}
-
-// checkNew is checkUnused for a candidate, with what the otherKeys have shown.
-func (all spares) checkNew(c *candidate, refused refusals, notes notesByID, made foundByTag) error {
+// checkNew is for a candidate whose key no payment or stub of this route has. It refuses one whose key is another route's.
+func (t *session) checkNew(c *candidate, earlier *precedents) error {
 	for _, id := range [...]ID{c.ID, c.twin} {
 		place := short(id[:])
-		body, isSpared := all[place]
-		_, isNoted := notes[place]
-		isFound := slices.ContainsFunc(made[id.Tag()], func(f Found) bool { return f.short() == place })
-		if all.checkUnused(id) != nil || isSpared && len(body) == 0 && refused[place] == nil && !isNoted && !isFound {
-			return errKeyMissing
+		if earlier.ofFirstRoute[place] {
+			c.answer.Err = errOtherRoute
+		}
+		_, isNoted := earlier.notes[place]
+		isFound := slices.ContainsFunc(earlier.made[id.Tag()], func(f Found) bool { return f.short() == place })
+		for _, s := range earlier.spares[place].all {
+			switch {
+			case s.kind == ofQuoted, s.kind == ofPayment && s.key != id.secondHalf(), s.kind == ofOtherKey && earlier.refusals[place] != nil:
+			case s.route != t.store.number:
+				c.answer.Err = errOtherRoute
+			case s.kind == ofPayment || !isNoted && !isFound:
+				return errKeyMissing
+			}
 		}
 	}
 	return nil
@@ -93,7 +174,19 @@ type unspared struct {
 	Next int64
 }
 
-// copySpares gives some older keys their second record, in commits that each hold up payments for a few milliseconds.
+// unsparedAmong stands in for the spares of route 0, whose state has been queued, until they have all been copied.
+func (t *session) unsparedAmong(ids []int64) (map[int64]bool, error) {
+	if err := t.parseState(schemaVersion); err != nil || t.state.Unspared.Steps == 0 {
+		return nil, err
+	}
+	isUsed := map[int64]bool{}
+	for _, from := range append([]keyTable{{"gateway_payments", "id"}, {"gateway_keys", "id"}}, otherKeys[1:]...) {
+		t.queueSet(isUsed, fmt.Sprintf("SELECT %s FROM %s WHERE %[1]s = ANY($1)", from.column, from.name), ids)
+	}
+	return isUsed, t.flush()
+}
+
+// copySpares gives some older keys their second record, in commits that each hold the lock for a few milliseconds.
 func (s *Store) copySpares(ctx context.Context) error {
 	const atOnce, mostCommits = 1_024, 128
 	if left, err := reading(ctx, s, func(t *session) (unspared, error) { return t.state.Unspared, nil }); left.Steps == 0 {
@@ -124,9 +217,8 @@ func (t *session) spareSome(left unspared, most int) ([]int64, error) {
 	switch left.Steps {
 	case ofPayments:
 		stored, err := t.selectPayments("seq <= $1 ORDER BY seq DESC LIMIT $2", left.Next, most)
-		seqs := seqsOf(stored)
-		t.keepSpares(stored)
-		return seqs, err
+		t.insertSpares(mapped(stored, func(p Payment) row { return t.spareOf(ofPayment, short(p.ID[:]), p.ID.secondHalf()) }))
+		return seqsOf(stored), err
 	case ofStubs:
 		ids, err := highest(keyTable{"gateway_keys", "id"})
 		found := stubs{}
@@ -135,12 +227,12 @@ func (t *session) spareSome(left unspared, most int) ([]int64, error) {
 		}
 		var rows []row
 		for id, kept := range found {
-			rows = append(rows, spareRow(id, kept[0].key[:]...))
+			rows = append(rows, t.spareOf(ofPayment, id, kept[0].key))
 		}
 		t.insertSpares(rows)
 		return ids, err
 	}
 	ids, err := highest(otherKeys[left.Steps-ofPayments-1])
-	t.insertSpares(mapped(ids, func(id int64) row { return spareRow(id) }))
+	t.insertSpares(mapped(ids, func(id int64) row { return t.spareOf(ofOtherKey, id, half{}) }))
 	return ids, err
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"trestle.example/trestle/internal/plumbing/database"
@@ -13,18 +15,46 @@ import (
 // sqliteTransaction has no round trips to save, so it runs each statement at once, and keeps the first error for flush.
 // It ends with its context. Passing that to each statement too would start a goroutine for each.
 type sqliteTransaction struct {
-	db  *database.DB
-	tx  *sql.Tx
-	err error
+	ctx  context.Context
+	db   *database.DB
+	conn *sql.Conn
+	tx   *sql.Tx
+	err  error
 }
 
-func onSQLite(ctx context.Context, db *database.DB, pool *sql.DB, do func(transaction) error) error {
-	tx, err := pool.BeginTx(ctx, nil)
-	if err != nil {
+func onSQLite(ctx context.Context, db *database.DB, pool *sql.DB, how access, do func(transaction) error) (err error) {
+	t := &sqliteTransaction{ctx: ctx, db: db}
+	if t.conn, err = pool.Conn(ctx); err != nil {
 		return err
 	}
-	defer func() { _ = tx.Rollback() }() // This fails only if the transaction has ended already.
-	return do(&sqliteTransaction{db: db, tx: tx})
+	defer t.conn.Close()
+	if t.tx, err = t.conn.BeginTx(ctx, &sql.TxOptions{ReadOnly: how <= snapshot}); err != nil {
+		return err
+	}
+	defer func() { _ = t.tx.Rollback() }() // This fails only if the transaction has ended already.
+	return do(t)
+}
+
+func (t *sqliteTransaction) beginWriting() {
+	if t.err == nil {
+		t.err = t.tx.Rollback()
+	}
+	if t.err == nil {
+		tx, err := t.conn.BeginTx(t.ctx, nil)
+		t.tx, t.err = cmp.Or(tx, t.tx), err
+	}
+}
+
+// lock has nothing to do, since SQLite has one writer at a time.
+func (t *sqliteTransaction) lock(access) {}
+
+func (t *sqliteTransaction) given(columns []string, values []int64) (with string, args []any) {
+	var items []string
+	for i := range columns {
+		items = append(items, fmt.Sprint("value ->> ", i))
+	}
+	rows, _ := json.Marshal(slices.Collect(slices.Chunk(values, len(columns)))) // Numbers always encode.
+	return fmt.Sprintf("WITH given (%s) AS MATERIALIZED (SELECT %s FROM json_each($1)) ", strings.Join(columns, ", "), strings.Join(items, ", ")), []any{string(rows)}
 }
 
 func (t *sqliteTransaction) queue(scan func(scanner) error, text string, args ...any) {
@@ -79,6 +109,8 @@ func (t *sqliteTransaction) commit(onUnlocked func()) error {
 	if t.err != nil {
 		return t.err
 	}
-	defer onUnlocked()
+	if onUnlocked != nil {
+		defer onUnlocked()
+	}
 	return t.tx.Commit()
 }

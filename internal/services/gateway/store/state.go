@@ -5,15 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/big"
-	"time"
 
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
-// state is the one row that every transaction reads, and every write replaces. It is stored as JSON.
+// state is the one row of a route that every transaction reads, and every write with the lock replaces. It is stored as JSON.
 type state struct {
 	// Schema is the schemaVersion that wrote the database. Every later version keeps this field, and the table that holds it.
 	Schema   int
@@ -54,19 +52,22 @@ type state struct {
 	// Latest is the highest time that a commit has seen, since redate last ended.
 	Latest int64
 	Eras   []era `json:",omitempty"`
+	// MostLag is the longest lag that a payment has had.
+	MostLag int64 `json:",omitzero"`
 
 	ClosedDay int64 `json:",omitzero"` // on which no daily limit has room, because a loss has made its spending unknown
 
-	Day      int64               // since 1970, in UTC
-	Spent    map[string]Spending // on that day, by the name of the API key
-	Leases   map[string]lease
-	Webhooks map[string]int64    // the last event that each has received
-	Rounds   map[string]int      `json:",omitempty"` // how many events after that are being sent to it
-	Behind   map[string]*big.Int `json:",omitempty"` // a bit for each of those, set if it waits behind a request that is aside
+	Leases map[string]lease
+
+	// wasStale is whether the stored row is.
+	wasStale bool
 }
 
 // mark names a payment in a way that tells it from one that got the same Seq after a loss of data.
-type mark struct{ Seq, Created int64 }
+type mark struct {
+	Seq, Created int64
+	Stamp        uint64 `json:",omitzero"`
+}
 
 // tally sums up one queue.
 type tally struct {
@@ -74,31 +75,70 @@ type tally struct {
 	QueuedAmount, SendingAmount protocol.Amount `json:",omitzero"`
 	Waiting                     payments.Reason `json:",omitzero"`
 	Returned                    int64           `json:",omitzero"` // the highest Seq that has left the queue and come back
+	// FirstPage is one before which no payment is in the queue, so that readers pass no dead rows of earlier ones.
+	FirstPage int64 `json:",omitzero"`
 }
 
-// loadState also reads the time, from the one clock that all replicas share.
-func (t *session) loadState() error { return t.loadStateFrom(schemaVersion) }
-
-func (t *session) loadStateFrom(oldestSchema int) error {
-	clock := "0" // SQLite shares this machine's.
-	if t.store.db.IsPostgres {
-		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
+// clock is the SQL for the time, by the one clock that all replicas share.
+func (db *DB) clock() string {
+	if db.db.IsPostgres {
+		return "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
 	}
-	var body []byte
-	scan := func(row scanner) error { return row.Scan(&t.version, &body, &t.now) }
-	if err := t.each(scan, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
+	return "trestle_now()"
+}
+
+// queueState comes before parseState.
+func (t *session) queueState() {
+	oldestRunning := "0"
+	if t.store.db.IsPostgres {
+		oldestRunning = "txid_snapshot_xmin(txid_current_snapshot())"
+	}
+	t.queue(func(row scanner) error {
+		return row.Scan(&t.version, &t.stateBody, &t.now, &t.oldestRunning, &t.lastEvent, &t.receipt.version, &t.receipt.fence)
+	}, "SELECT version, body, "+t.store.clock()+", "+oldestRunning+`,
+		coalesce((SELECT max(last) FROM gateway_last_events WHERE route = $1), 0),
+		coalesce((SELECT max(version) FROM gateway_receipts WHERE process = $2), 0),
+		coalesce((SELECT fence FROM gateway_receipts WHERE process = $2 ORDER BY version DESC LIMIT 1), 0)
+		FROM gateway_state ORDER BY version DESC LIMIT 1`, t.store.number, t.store.process)
+}
+
+// loadStates gives some routes of a snapshot their states, in one round trip. It fails if one has lost a commit of this process.
+func loadStates(routes ...*session) error {
+	for _, t := range routes {
+		t.queueState()
+	}
+	for _, t := range routes {
+		if err := t.parseState(schemaVersion); err != nil {
+			return err
+		} else if err := t.checkNotLost(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadAnyState is for a database that may have an older schema.
+func (t *session) loadAnyState() error {
+	t.queue(func(row scanner) error { return row.Scan(&t.version, &t.stateBody, &t.now) },
+		"SELECT version, body, "+t.store.clock()+" FROM gateway_state ORDER BY version DESC LIMIT 1")
+	return t.parseState(0)
+}
+
+func (t *session) parseState(oldestSchema int) error {
+	if err := t.flush(); err != nil {
 		return err
 	}
-	t.now = cmp.Or(t.now, time.Now().UnixMicro())
 	// Unmarshal goes on after a field of the wrong type. Every transaction checks, since another replica may migrate at any time.
-	switch err := json.Unmarshal(body, &t.state); {
-	case (t.state.Schema < oldestSchema || t.state.Schema > schemaVersion) && json.Valid(body):
+	t.state = state{}
+	switch err, own := json.Unmarshal(t.stateBody, &t.state), t.store.identity; {
+	case (t.state.Schema < oldestSchema || t.state.Schema > schemaVersion) && json.Valid(t.stateBody):
 		return fmt.Errorf("%w: it has schema %d, and this release reads schema %d", ErrForeign, t.state.Schema, schemaVersion)
 	case err != nil:
 		return fmt.Errorf("%w: %w", errCorrupt, err)
-	case t.state.Identity != t.store.identity:
-		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, t.store.identity)
+	case own != "" && t.state.Identity != "" && t.state.Identity != own:
+		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, own)
 	}
+	t.state.LastEvent, t.state.wasStale = max(t.state.LastEvent, t.lastEvent), t.state.Stale != ""
 	if t.store.hasMetDamage.Load() {
 		t.state.Stale = cmp.Or(t.state.Stale, isDamaged)
 	}
@@ -106,13 +146,15 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 }
 
 func (t *session) saveState() {
+	if t.state.Stale != "" && !t.state.wasStale {
+		t.fenceOff()
+	}
 	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.
 	old := t.version
-	t.version = max(old, t.store.version.Load(), t.state.Receipts.Floor) + 1
-	t.state.Receipts.sign(t.store.name, t.version)
+	t.version = max(old, t.state.Receipts.Floor) + 1
 	t.state.Latest = max(t.state.Latest, t.now, t.store.ledgerTime.Load())
 	body, _ := json.Marshal(t.state) // A state always encodes.
-	t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
+	t.exec("UPDATE gateway_state SET version = $1, body = $2, arrivals = $3 WHERE version = $4", t.version, body, t.oldestRunning, old)
 }
 
 func (s *state) checkFresh() error {
@@ -148,4 +190,13 @@ func (s *Store) MarkStale(ctx context.Context, why string) error {
 		}
 		return nil
 	})
+}
+
+// MarkAllStale is MarkStale for every route, also those that this process does not serve.
+func (db *DB) MarkAllStale(ctx context.Context, why string) error {
+	routes, err := db.views(ctx)
+	for i := 0; i < len(routes) && err == nil; i++ {
+		err = routes[i].MarkStale(ctx, why)
+	}
+	return err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -33,118 +32,112 @@ var (
 	ErrPruned         = errors.New("events after that number are past the gateway's retention; start again from 0")
 	ErrNotLeader      = errors.New("this replica does not hold the lease")
 	ErrNoBatch        = errors.New("the database has no such batch")
+	errClosed         = errors.New("the database is closed")
 	ErrChanged        = errors.New("the queue or the chain of batches has changed")
 )
 
-// Store is safe for concurrent use, and any number of processes may share its database.
-type Store struct {
-	db       *database.DB
-	file     *file // nil for PostgreSQL
-	identity string
-	treasury common.Address
+// DB is a gateway's database, with all of its routes. It is safe for concurrent use, and any number of processes may share it.
+type DB struct {
+	db   *database.DB
+	file *file // nil for PostgreSQL
+	// process is its own name among the receipts.
+	process int64
+	// base is route 0 as any process may use it, to reach the shared tables and to check the schema.
+	base *Store
 
-	needsWitness bool
+	mu sync.Mutex
+	// served has the routes that Route has opened, and others those that have only been read, by their numbers.
+	served, others map[int64]*Store
 
-	// writing admits one write of this process at a time, in order of arrival.
-	writing chan struct{}
-	// endingOrphans admits one call of endOrphans at a time.
-	endingOrphans chan struct{}
-	// version is that of this process's last durable commit, and confirmedAt is when it learnt that.
-	version     atomic.Int64
-	confirmedAt atomic.Pointer[time.Time]
-	// name is its own in the state's receipts.
-	name string
-	// hasMetDamage means that the database has yet to record that a page or a row of it is corrupt.
-	hasMetDamage atomic.Bool
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered atomic.Int64
-	// fault is the last failure that was the database's, until Check finds that it has passed.
-	fault atomic.Pointer[fault]
 
-	// ledgerTime is what SetLedgerTime was last given, or 0.
-	ledgerTime atomic.Int64
-
-	arrivals chan *arrival
-	closed   <-chan struct{}
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	feedWrites chan *feedWrite
+	background context.Context
+	stop       context.CancelFunc
+	running    sync.WaitGroup
 }
 
 // connect makes no query.
-func connect(location string, deployment protocol.Deployment, treasury common.Address, checksPages bool) (*Store, error) {
-	db, err := database.Open(location, database.Options{IsDurable: true, ChecksPages: checksPages, Readers: readConnections, Writers: writeConnections})
+func connect(location string, checksPages bool) (*DB, error) {
+	pools, err := database.Open(location, database.Options{IsDurable: true, ChecksPages: checksPages, Readers: readConnections, Writers: writeConnections})
 	if err != nil {
-		return nil, fmt.Errorf("open the gateway's database: %w", err)
+		return nil, openFailure(err)
 	}
-	return &Store{
-		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
-		endingOrphans: make(chan struct{}, 1), name: rand.Text()[:10],
-		// A move of the bridge keeps the tokens, so it keeps the database too.
-		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
-			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
-	}, nil
+	db := &DB{db: pools, process: shortOfText(rand.Text()), served: map[int64]*Store{}, others: map[int64]*Store{}, feedWrites: make(chan *feedWrite)}
+	db.base = db.view(0, listing{})
+	db.background, db.stop = context.WithCancel(context.Background())
+	return db, nil
 }
 
-// Open opens the database at a path or a PostgreSQL URL, and creates or migrates its tables if needed.
+// Open is OpenRoute for a network of one route.
 func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
-	return OpenThrough(ctx, location, deployment, treasury, func(*database.DB) {})
+	return OpenRoute(ctx, location, protocol.OnlyRoute(deployment), treasury)
 }
 
-// OpenThrough is Open for a caller that stands between the store and its connections, as the simulation does.
+// OpenRoute opens the database at a path or a PostgreSQL URL, and creates or migrates its tables if needed. It is given the
+// first route that the process serves. The result's Route opens the others.
+func OpenRoute(ctx context.Context, location string, route protocol.Route, treasury common.Address) (*Store, error) {
+	return OpenThrough(ctx, location, route, treasury, func(*database.DB) {})
+}
+
+// OpenThrough is OpenRoute for a caller that stands between the store and its connections, as the simulation does.
 // wrap may replace the two pools before their first query.
-func OpenThrough(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address, wrap func(*database.DB)) (*Store, error) {
-	s, err := connect(location, deployment, treasury, true)
+func OpenThrough(ctx context.Context, location string, route protocol.Route, treasury common.Address, wrap func(*database.DB)) (*Store, error) {
+	db, err := connect(location, true)
 	if err != nil {
 		return nil, err
 	}
-	wrap(s.db)
-	if err := s.prepare(ctx); err != nil {
-		if s.closeFiles(); database.IsCorrupt(err) || errors.Is(err, errCorrupt) {
-			err = damaged("a page or a row is corrupt")
-		}
-		return nil, fmt.Errorf("open the gateway's database: %w", err)
+	wrap(db.db)
+	if err := db.viewOf(route, treasury).prepareShared(ctx); err != nil {
+		db.Close()
+		return nil, openFailure(err)
 	}
-	background, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s.closed, s.stop = background.Done(), stop
-	s.running.Go(func() { s.acceptGroups(background) })
-	return s, nil
+	db.running.Go(func() { db.writeFeeds(db.background) })
+	s, err := db.Route(ctx, route, treasury)
+	if err != nil {
+		db.Close()
+	}
+	return s, err
 }
 
-// prepare refuses a database that is not whole, and marks one that is a copy as stale.
-func (s *Store) prepare(ctx context.Context) (err error) {
+func openFailure(err error) error {
+	if database.IsCorrupt(err) || errors.Is(err, errCorrupt) {
+		err = damaged("a page or a row is corrupt")
+	}
+	return fmt.Errorf("open the gateway's database: %w", err)
+}
+
+// prepareShared marks every route as stale if an SQLite file is a copy.
+func (s *Store) prepareShared(ctx context.Context) (err error) {
+	db := s.DB
+	if db.db.IsPostgres {
+		if err := db.base.peek(ctx, (*session).checkStandby); err != nil {
+			return err
+		}
+		return s.createShared(ctx)
+	}
 	var doubt string
-	if s.db.IsPostgres {
-		err = s.peek(ctx, (*session).checkStandby)
-	} else {
-		s.file, doubt, err = openFile(ctx, s.db.Path)
+	if db.file, doubt, err = openFile(ctx, db.db.Path); err != nil {
+		return err
+	}
+	if err = s.createShared(ctx); err == nil {
+		err = db.base.read(ctx, (*session).checkEnds)
+	}
+	if err == nil && doubt != "" {
+		err = db.MarkAllStale(ctx, doubt)
 	}
 	if err != nil {
 		return err
 	}
-	if err = s.create(ctx); err == nil {
-		err = s.read(ctx, (*session).checkEnds)
-	}
-	if err == nil && doubt != "" {
-		err = s.MarkStale(ctx, doubt)
-	}
-	switch {
-	case err != nil:
-		return err
-	case s.db.IsPostgres:
-		return s.checkOrigin(ctx)
-	}
-	return s.file.adopt(ctx, s.db.Writer)
+	return db.file.adopt(ctx, db.db.Writer)
 }
 
 // Close waits for running queries and closes the database.
-func (s *Store) Close() {
-	s.stop()
-	s.running.Wait()
-	s.closeFiles()
-}
-
-func (s *Store) closeFiles() {
-	if s.db.Close(); s.file != nil {
-		s.file.close()
+func (db *DB) Close() {
+	db.stop()
+	db.running.Wait()
+	if db.db.Close(); db.file != nil {
+		db.file.close()
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"time"
@@ -18,9 +17,28 @@ type transaction interface {
 	// insert queues rows for a table. onConflict may be empty.
 	insert(table string, rows []row, onConflict string)
 	flush() error
-	// commit returns once all that the transaction has written or read is durable. It calls onUnlocked when another may write.
+	// given begins a statement with the table given, which has some columns and is filled, row by row, from some values.
+	given(columns []string, values []int64) (with string, args []any)
+	// lock queues the request for one more lock.
+	lock(id access)
+	// beginWriting takes an optimistic transaction from its snapshot to its writes, on the same connection.
+	beginWriting()
+	// commit returns once all that the transaction has written or read is durable. It calls onUnlocked, unless that is nil, when another may write.
 	commit(onUnlocked func()) error
 }
+
+// access is how a transaction begins. A positive one is the lock that it holds, and no other with that lock runs beside it.
+type access int32
+
+const (
+	snapshot access = -iota
+	optimistic
+)
+
+// The routes' locks count up from that of the releases that had only one.
+const eventsLock, feedsLock access = 1<<30 + 1, 1<<30 + 2
+
+func routeLock(number int64) access { return access(1 + number) }
 
 type scanner interface{ Scan(into ...any) error }
 
@@ -30,22 +48,32 @@ type row struct {
 	body     []byte
 }
 
-// transact rolls back what do has not committed. A write's statements run with no other write of any replica beside them.
-func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) error) error {
+// transact rolls back what do has not committed.
+func (s *Store) transact(ctx context.Context, how access, do func(*session) error) error {
+	served, atStart := s.servedRoutes(), map[int64]int64{s.number: s.receipt.Load()}
+	for _, route := range served {
+		atStart[route.number] = route.receipt.Load()
+	}
 	run := func(tx transaction) error {
-		err := do(&session{transaction: tx, store: s, pages: map[int64]*page{}})
+		err := do((&session{transaction: tx, receiptsAtStart: atStart}).on(s))
 		if database.IsCorrupt(err) {
 			err = fmt.Errorf("%w: %w", errCorrupt, err)
 		}
-		if errors.Is(err, errCorrupt) {
-			s.hasMetDamage.Store(true)
-			return s.noteFault(err)
+		if errors.Is(err, errCorrupt) { // Only a restore mends that, which takes all routes back.
+			for _, route := range served {
+				route.hasMetDamage.Store(true)
+				_ = route.noteFault(err)
+			}
 		}
 		return err
 	}
+	pool := s.db.Writer
+	if how == snapshot {
+		pool = s.db.Reader
+	}
 	if s.db.IsPostgres {
 		began, answered := time.Now(), s.answered.Load()
-		err := onPostgres(ctx, pool, pool == s.db.Writer, run)
+		err := onPostgres(ctx, pool, how, run)
 		if err == nil {
 			s.answered.Add(1)
 		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && isSilence(time.Since(began), s.answered.Load() > answered) {
@@ -56,17 +84,44 @@ func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) er
 	if err := s.file.checkSame(); err != nil {
 		return err
 	}
-	if pool == s.db.Writer {
+	if how != snapshot {
 		if err := s.file.checkInPlace(); err != nil {
 			return err
 		}
 	}
-	return onSQLite(ctx, s.db, pool, run)
+	return onSQLite(ctx, s.db, pool, how, run)
 }
 
 // isSilence tells a host that may be gone from a caller that came with little of its time left.
 func isSilence(waited time.Duration, hasAnsweredOthers bool) bool {
 	return waited >= 2*time.Second || waited >= 200*time.Millisecond && !hasAnsweredOthers
+}
+
+// queue is the transaction's, for the route's own tables.
+func (t *session) queue(scan func(scanner) error, text string, args ...any) {
+	t.transaction.queue(scan, t.store.rename(text), args...)
+}
+
+// queueGiven queues a statement that reads the table given, unless that would be empty.
+func (t *session) queueGiven(scan func(scanner) error, text string, columns []string, values []int64) {
+	if len(values) > 0 {
+		with, args := t.given(columns, values)
+		t.queue(scan, with+text, args...)
+	}
+}
+
+func (t *session) execGiven(text string, columns []string, values []int64) {
+	t.queueGiven(nil, text, columns, values)
+}
+
+// queueSet adds the numbers that a query selects to a set.
+func (t *session) queueSet(set map[int64]bool, text string, args ...any) {
+	t.queue(func(rows scanner) error {
+		var n int64
+		err := rows.Scan(&n)
+		set[n] = true
+		return err
+	}, text, args...)
 }
 
 func (t *session) exec(text string, args ...any) { t.queue(nil, text, args...) }

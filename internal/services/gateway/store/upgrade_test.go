@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,7 +80,7 @@ func TestADatabaseOfSchema12OpensWhole(t *testing.T) {
 			ok(f.db.Writer.Exec("DELETE FROM gateway_keys; DELETE FROM gateway_payments"))
 			for _, key := range []string{"pruned", "paid", "last"} {
 				f.hasMetDamage.Store(false)
-				f.is(errOf(f.GetByKey(t.Context(), key)), errCorrupt)
+				f.is(errOf(f.GetByKey(t.Context(), "", key)), errCorrupt)
 			}
 		}
 	})
@@ -104,4 +106,20 @@ func flip(path string, kind byte, entry []byte) {
 		}
 	}
 	ok(0, os.WriteFile(path, file, 0o600))
+}
+
+// downgrade gives the first tables the columns of an older schema, and the state its number and some of its fields.
+func (f *fixture) downgrade(schema int, fields map[string]any, more func(*session)) {
+	f.is(f.catchUp(f.Context()), nil)
+	f.is(f.locked(f.Context(), func(t *session) error {
+		f.is(loadStates(t), nil)
+		t.state.Schema = schema
+		old := map[string]json.RawMessage{}
+		f.is(errors.Join(json.Unmarshal(ok(json.Marshal(t.state)), &old), json.Unmarshal(ok(json.Marshal(fields)), &old)), nil)
+		t.exec("UPDATE gateway_state SET body = $1", ok(json.Marshal(old)))
+		t.exec("ALTER TABLE gateway_state DROP COLUMN arrivals")
+		t.exec("ALTER TABLE gateway_events DROP COLUMN previous")
+		more(t)
+		return nil
+	}), nil)
 }

@@ -91,11 +91,11 @@ func (t *session) checkEnds() error {
 }
 
 // CheckWhole reads all of an SQLite file, and returns ErrForeign if its pages do not belong together.
-func (s *Store) CheckWhole(ctx context.Context) error {
-	if s.db.IsPostgres {
+func (db *DB) CheckWhole(ctx context.Context) error {
+	if db.db.IsPostgres {
 		return nil
 	}
-	err := database.CheckIntegrity(ctx, s.db.Reader)
+	err := database.CheckIntegrity(ctx, db.db.Reader)
 	if database.IsCorrupt(err) {
 		return damaged(err.Error())
 	}

@@ -105,7 +105,7 @@ func (s *Store) ReleaseEnds(ctx context.Context, ends reads.ChainEnds) error {
 }
 
 func (t *session) witnessed(ends reads.ChainEnds, limit int) (_ []int64, err error) {
-	if err := t.state.checkFresh(); err != nil {
+	if err := t.state.checkFresh(); err != nil || t.state.Unwitnessed.HeldSince == 0 {
 		return nil, err
 	}
 	var next [protocol.Lanes]int64
@@ -198,5 +198,10 @@ func (s *Store) Lack(ctx context.Context) (Lack, error) {
 	if !s.needsWitness {
 		return Lack{}, nil
 	}
-	return reading(ctx, s, func(t *session) (Lack, error) { return t.lack(), nil })
+	var lack Lack
+	err := s.readCaughtUp(ctx, ofRefusals, func(t *session) error {
+		lack = t.lack()
+		return nil
+	})
+	return lack, err
 }

@@ -353,7 +353,7 @@ func TestAPaymentIsMadeGoodOnceWhicheverCopyOfTheDatabaseComesBack(t *testing.T)
 					p.Kill()
 					must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
 					p = l.StartPayer(t, folder, 10*dollar)
-					if _, err := p.Store.GetByKey(t.Context(), "again-"+dropped.ID); !errors.Is(err, store.ErrLost) {
+					if _, err := p.Store.GetByKey(t.Context(), "", "again-"+dropped.ID); !errors.Is(err, store.ErrLost) {
 						t.Errorf("a search for a key that has paid gets %v", err)
 					}
 					p.Accept(request...)

@@ -41,8 +41,10 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		log := slog.New(slog.DiscardHandler)
 		payer := treasury.New(treasury.Config{Client: p.Client, Key: gatewaytest.Treasury, Store: p.Store, Log: log, Registry: prometheus.NewRegistry()})
+		route := &intake.Route{Route: protocol.OnlyRoute(protocol.Deployment{}), Store: p.Store, Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid}
+		must.NoError(t, route.Refresh(t.Context()))
 		handler := intake.New(intake.Options{
-			Store: p.Store, Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Log: log, Registry: prometheus.NewRegistry(),
+			DB: p.Store.DB, Network: protocol.Network{route.Route}, Routes: []*intake.Route{route}, Log: log, Registry: prometheus.NewRegistry(),
 			APIKeys: []intake.APIKey{{Name: "app", SHA256: intake.HashSecret("app"), Scopes: intake.Scopes}},
 		}).Handler()
 		for _, repeat := range []struct {

@@ -74,8 +74,7 @@ func handleWithin[Input, Body any](
 	}
 	op.Middlewares = append(huma.Middlewares{before(func(ctx context.Context) *refusal { return callerOf(ctx).require(scopes...) })}, op.Middlewares...)
 	huma.Register(api, op, func(ctx context.Context, input *Input) (*httpapi.Reply[Body], error) {
-		// SECURITY: this covers reads too, because an old database would call a paid payment queued, or unknown.
-		if err := s.Stale(); err != nil {
+		if err := s.checkAnyOpen(); err != nil {
 			return nil, s.explain(err)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)

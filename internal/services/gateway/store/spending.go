@@ -1,0 +1,174 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Spending is what an API key has had accepted in one day, in UTC, on all routes. A payment counts even if it later fails or is cancelled.
+type Spending struct {
+	Amount protocol.Amount `json:",omitzero"` // from the treasury
+	Gas    uint64          `json:",omitzero"` // for customers' orders
+	// Refusals counts the keys that were refused. Each takes a row for ever, and gas for its note.
+	Refusals int `json:",omitzero"`
+}
+
+// spendingMigration gives each API key a row for each day on which it spends. The row's version rises with each change, as the
+// state's does. Beside it, a row of version 0 never changes, and keeps two replicas from both making the first.
+var spendingMigration = migration{
+	statements: `CREATE TABLE gateway_spending (day BIGINT, spender BIGINT, version BIGINT,
+	amount BIGINT NOT NULL, gas BIGINT NOT NULL, refusals BIGINT NOT NULL, PRIMARY KEY (day, spender, version))`,
+	postgresOnly: "ALTER TABLE gateway_spending SET (vacuum_truncate = false)",
+	fill: func(t *session) error {
+		var old struct {
+			Day   int64
+			Spent map[string]Spending
+		}
+		err := json.Unmarshal(t.stateBody, &old)
+		all := allowances{}
+		for caller, spent := range old.Spent {
+			all.of("", caller).add(spent, Spending{})
+		}
+		t.saveSpending(old.Day, all)
+		return err
+	},
+}
+
+// sums has a Spending's three numbers as they are stored.
+type sums [3]int64
+
+// mostSum is far above any real sum, and so far below the largest number that adding to it cannot overflow.
+const mostSum = math.MaxInt64 / 2
+
+func (s Spending) sums() sums {
+	return sums{int64(min(uint64(s.Amount), mostSum)), int64(min(s.Gas, mostSum)), int64(s.Refusals)}
+}
+
+// allowance is one API key's row as a snapshot had it, and what a commit is to add to it.
+type allowance struct {
+	version     int64 // or 0, if it had none
+	seen, added sums
+	// ceiling is how far others may have raised the row meanwhile, for all that is added to stay within its limits.
+	ceiling sums
+}
+
+// allowances are by spender.
+type allowances map[int64]*allowance
+
+func (all allowances) of(account, caller string) *allowance {
+	spender := shortOfText(strconv.Quote(account) + caller)
+	if all[spender] == nil {
+		all[spender] = &allowance{ceiling: sums{mostSum, mostSum, mostSum}}
+	}
+	return all[spender]
+}
+
+// add returns the sums with some more, and reports whether they are within some limits. Only then does it count them.
+func (a *allowance) add(more, limits Spending) (total Spending, fits bool) {
+	added, ceiling := a.added, a.ceiling
+	fits = true
+	for i, n := range more.sums() {
+		added[i] += n
+		if limit := limits.sums()[i]; n != 0 && limit != 0 {
+			ceiling[i] = min(ceiling[i], limit-added[i])
+			fits = fits && a.seen[i] <= ceiling[i]
+		}
+	}
+	if fits {
+		a.added, a.ceiling = added, ceiling
+	}
+	return Spending{protocol.Amount(a.seen[0] + added[0]), uint64(a.seen[1] + added[1]), int(a.seen[2] + added[2])}, fits
+}
+
+// spend counts a submission against its caller's limits, unless it would pass one.
+func (t *session) spend(s Submission, all allowances) error {
+	if isLimited := s.Request.Order == nil && s.Daily.Amount != 0 || s.Request.Order != nil && s.Daily.Gas != 0; isLimited && t.state.ClosedDay == dayOf(t.now) {
+		return ErrLimitsClosed
+	}
+	own := all.of(s.Account, s.Caller)
+	if s.Request.Order == nil {
+		if total, fits := own.add(Spending{Amount: s.amount()}, s.Daily); !fits {
+			return fmt.Errorf("%w: it would have paid %v today (UTC), and may pay %v", ErrLimit, total.Amount, s.Daily.Amount)
+		}
+	} else if total, fits := own.add(Spending{Gas: s.Gas}, s.Daily); !fits {
+		return fmt.Errorf("%w: it would have sponsored %d gas today (UTC), and may sponsor %d", ErrLimit, total.Gas, s.Daily.Gas)
+	}
+	return nil
+}
+
+// queueSpending asks for the rows of some allowances, in one probe of the index for each.
+func (t *session) queueSpending(day int64, all allowances) {
+	var keys []int64
+	for spender := range all {
+		keys = append(keys, day, spender)
+	}
+	t.queueGiven(func(rows scanner) error {
+		var spender int64
+		var text string
+		if err := rows.Scan(&spender, &text); err != nil {
+			return err
+		}
+		a := all[spender]
+		_, err := fmt.Sscan(text, &a.version, &a.seen[0], &a.seen[1], &a.seen[2])
+		return err
+	}, `SELECT spender, coalesce((SELECT version || ' ' || amount || ' ' || gas || ' ' || refusals FROM gateway_spending s
+		WHERE s.day = given.day AND s.spender = given.spender ORDER BY version DESC LIMIT 1), '0 0 0 0') FROM given`, []string{"day", "spender"}, keys)
+}
+
+// saveSpending adds to the rows as they are by then. The commit fails as a race if that would pass a limit, since no sum may be NULL.
+func (t *session) saveSpending(day int64, all allowances) {
+	var first, later []int64
+	for _, spender := range slices.Sorted(maps.Keys(all)) { // All replicas lock the rows in one order.
+		switch a := all[spender]; {
+		case a.added == sums{}:
+		case a.version == 0:
+			first = slices.Concat(first, []int64{day, spender, 0, 0, 0, 0, day, spender, 1}, a.added[:])
+		default:
+			later = append(append(append(later, day, spender, a.version), a.added[:]...), a.ceiling[:]...)
+		}
+	}
+	columns := []string{"day", "spender", "version", "amount", "gas", "refusals"}
+	t.execGiven("INSERT INTO gateway_spending SELECT * FROM given", columns, first)
+	text := "UPDATE gateway_spending AS s SET version = s.version + 1"
+	for _, sum := range columns[3:] {
+		text += fmt.Sprintf(", %s = CASE WHEN s.%[1]s <= given.most_%[1]s THEN least(s.%[1]s + given.%[1]s, %d) END", sum, mostSum)
+	}
+	t.execGiven(text+" FROM given WHERE s.day = given.day AND s.spender = given.spender AND s.version >= given.version",
+		append(columns, "most_amount", "most_gas", "most_refusals"), later)
+}
+
+// SpentToday returns what counts against the daily limits of an account's API key.
+func (db *DB) SpentToday(ctx context.Context, account, caller string) (Spending, error) {
+	return reading(ctx, db.base, func(t *session) (Spending, error) {
+		all := allowances{}
+		own := all.of(account, caller)
+		t.queueSpending(dayOf(t.now), all)
+		err := t.flush()
+		total, _ := own.add(Spending{}, Spending{})
+		return total, err
+	})
+}
+
+func dayOf(microseconds int64) int64 { return microseconds / (24 * time.Hour).Microseconds() }
+
+// pruneSpending keeps the last few days, since a clock that was wrong may come back to one.
+func (t *session) pruneSpending(int64) (bool, error) {
+	const keptDays, atOnce = 7, 1_024
+	var keys []int64
+	err := t.each(func(rows scanner) error {
+		var key [3]int64
+		err := rows.Scan(&key[0], &key[1], &key[2])
+		keys = append(keys, key[:]...)
+		return err
+	}, "SELECT day, spender, version FROM gateway_spending WHERE day < $1 LIMIT $2", dayOf(t.earliest())-keptDays, atOnce)
+	t.execGiven("DELETE FROM gateway_spending WHERE (day, spender, version) IN (SELECT * FROM given)", []string{"day", "spender", "version"}, keys)
+	return len(keys) > 0, err
+}
