@@ -29,9 +29,10 @@ type Block struct {
 	Time   uint64
 }
 
+func clock(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
+
 // NewAsOf names two blocks.
 func NewAsOf(ashgrove, brindle Block) AsOf {
-	clock := func(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
 	return AsOf{
 		Ashgrove: ashgrove.Number, AshgroveHash: ashgrove.Hash, AshgroveTime: clock(ashgrove.Time),
 		Brindle: brindle.Number, BrindleHash: brindle.Hash, BrindleTime: clock(brindle.Time),

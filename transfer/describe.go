@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,14 +19,16 @@ const (
 	Orphaned                   // a reorg replaced its block, and no outbox has it
 )
 
-// Facts are what the ledgers and the signers show about one transfer. The client gathers them from nodes, and the
-// API's index from SQL. Some facts are costly to gather, so each comment says when Describe needs them.
+// Facts are what the ledgers and the signers show about one transfer. Some facts are costly to gather, so each comment says when Describe needs them.
 type Facts struct {
 	Inclusion Inclusion
 	ID        ID // Only its Direction is needed unless the transfer is InOutbox.
 	Entry     protocol.Entry
-	Owner     common.Address // whose tokens a burn took, from its note: a burn's entry has no sender
+	Owner     common.Address // whose tokens moved, from its note: the entry of a burn or of an onward deposit does not say
 	Ref       common.Hash
+	Offer     protocol.Offer
+	OrderFee  OrderFee
+	Fill      *Filling
 	Source    Tx
 	Threshold uint64 // the number of signatures that the destination requires
 	Paused    bool   // the destination is paused
@@ -61,6 +62,11 @@ type Delivery struct {
 	Entry   protocol.Entry
 	Tx      Tx
 	Outcome protocol.Outcome
+	// Filler is whose fill the delivery took.
+	Filler common.Address
+	// Onward is set if an onward burn was paid to the Forwarder. IsPastForwarding means that Ashgrove's time is past its ForwardBy.
+	Onward           *Onward
+	IsPastForwarding bool
 	// Refund is the refund of an entry that was skipped.
 	Refund *Transfer
 	// Fate is what the Escrow says has become of a parked entry.
@@ -88,14 +94,16 @@ func (f Facts) Signed() bool { return f.Confirmed() && progress(f.Signatures, f.
 // Describe decides a transfer's stage, and what the transfer is waiting for.
 func Describe(f Facts) Transfer {
 	t := Transfer{Direction: f.ID.Direction, Source: f.Source}
-	if e := f.Entry; e != (protocol.Entry{}) {
-		t.Kind, t.Sender, t.Recipient, t.Amount = e.Kind.String(), cmp.Or(e.Sender, f.Owner), e.Recipient, e.Amount
-		t.Ref, t.Numbered = f.Ref, NumberedOf(f.Ref)
+	if f.Entry != (protocol.Entry{}) {
+		t.setOrder(&f)
 	}
 	if f.Inclusion == InOutbox {
 		t.ID, t.Signatures.Need = f.ID, f.Threshold
-		if f.Entry.Kind == protocol.Deposit {
-			t.Deadline = time.Unix(int64(f.Entry.Detail), 0).UTC()
+		if f.Entry.Kind.IsDeposit() {
+			t.Deadline = clock(f.Entry.Deadline())
+		}
+		if f.OrderFee.Amount > 0 {
+			t.OrderFee = new(f.OrderFee)
 		}
 	}
 	switch {
@@ -110,14 +118,41 @@ func Describe(f Facts) Transfer {
 	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
 	// the number for a different entry. And an entry holds no reference, so until the transfer is confirmed, an equal entry may
 	// be its twin from another branch.
-	case f.Delivery != nil && f.Delivery.Entry == f.Entry && f.Confirmed():
+	case f.Delivery != nil && f.Delivery.Entry.Bare() == f.Entry.Bare() && f.Confirmed():
 		t.setDelivered(f)
 	case f.Diverged || f.Delivery != nil:
 		t.Stage, t.Reason = Held, ForRepair
 	default:
 		t.setWaiting(f)
 	}
+	if f.Fill != nil {
+		t.SetFill(*f.Fill)
+	}
+	if t.Onward != nil && t.Onward.Deposit == nil && t.Stage == Voided {
+		t.Void.Outcome = VoidUnknown // The copy paid the Forwarder or the refund address, and never the recipient.
+	}
 	return t
+}
+
+// setOrder sets what the sender asked for.
+func (t *Transfer) setOrder(f *Facts) {
+	e, kind := f.Entry, protocol.Refund
+	if e.Kind.IsDeposit() {
+		kind = protocol.Deposit
+	} else if e.Kind.IsBurn() {
+		kind = protocol.Burn
+	}
+	t.Kind, t.Sender, t.Recipient, t.Amount = kind.String(), cmp.Or(e.RefundTo(), f.Owner), e.Recipient, e.Amount
+	t.Ref, t.Numbered = f.Ref, NumberedOf(f.Ref)
+	if e.Kind.IsOnward() { // SECURITY: anyone can name any refund address, so it is not the sender.
+		t.Sender, t.RefundTo = f.Owner, e.RefundTo()
+	}
+	switch e.Kind {
+	case protocol.FastDeposit:
+		t.Offer = offerOf(f)
+	case protocol.OnwardBurn:
+		t.Onward = &Onward{ChainID: e.LastChain()}
+	}
 }
 
 func (t *Transfer) setWaiting(f Facts) {
@@ -141,8 +176,12 @@ func (t *Transfer) setDelivered(f Facts) {
 	t.Signatures.Have, t.Destination, t.Debt, t.PaidOut = f.Threshold, new(d.Tx), d.Fate, d.PaidOut
 	t.isFateRecent = d.IsFateRecent
 	switch {
-	case d.Outcome == protocol.Credited && f.Entry.Kind == protocol.Deposit:
+	case d.Outcome == protocol.Credited && d.Filler != common.Address{}:
+		t.Stage = Repaid
+	case d.Outcome == protocol.Credited && f.Entry.Kind.IsDeposit():
 		t.Stage = Minted
+	case d.Onward != nil:
+		t.setOnward(d)
 	case d.Outcome == protocol.Credited:
 		t.Stage = Released
 	case d.Outcome == protocol.Voided:
@@ -157,6 +196,9 @@ func (t *Transfer) setDelivered(f Facts) {
 		t.Stage, t.Void, t.Repair = Voided, Void{Outcome: VoidUnknown}, f.Repair
 	default:
 		t.Stage = Owed
+	}
+	if t.Stage == Released && t.Onward != nil { // The token refused the Forwarder, so the refund address was paid.
+		t.Stage = Refunded
 	}
 }
 

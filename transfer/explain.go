@@ -31,7 +31,7 @@ func (t Transfer) explain(names ledgers) string {
 	switch {
 	case t.Fill != nil:
 		return t.explainFill(names)
-	case t.Onward != nil && t.Destination != nil && t.Stage != Voided:
+	case t.Onward != nil && t.Destination != nil && (t.Stage != Voided || t.Onward.Deposit != nil):
 		return t.explainOnward(names)
 	}
 	return t.explainStage(names)
@@ -47,6 +47,8 @@ func (t Transfer) explainFill(names ledgers) string {
 		return paid + "The deposit has repaid the filler."
 	case FillUnbacked:
 		return paid + "The recipient keeps it, and the filler is repaid only if the deposit is made again. " + t.explainStage(names)
+	case FillVoided:
+		return paid + "The recipient keeps it. A repair of the bridge has voided the deposit, so that mints nothing more."
 	case FillNotRepaid:
 		return paid + "The recipient keeps it, and the filler is not repaid. " + t.explainStage(names)
 	default:

@@ -10,6 +10,9 @@ import (
 
 // Offer is what a fast deposit offers to whoever pays its recipient before the mint.
 type Offer struct {
+	Lot    common.Hash     `json:"lot" doc:"The ID of the payments that one filler makes together. With place it names the deposit, and no reorg changes the two."`
+	Place  uint64          `json:"place" doc:"The deposit's index in its lot."`
+	Lane   int             `json:"lane"`
 	FeeBps uint16          `json:"fee_bps" doc:"The filler's fee, in hundredths of a percent."`
 	Fee    protocol.Amount `json:"fee" doc:"That part of the amount, rounded down. If nobody fills, the recipient pays no fee."`
 	FillBy time.Time       `json:"fill_by" doc:"The last time at which a fill is taken."`
@@ -33,6 +36,33 @@ type FillOutcome string
 const (
 	FillWaiting   FillOutcome = "waiting"    // the deposit is on its way to the filler
 	FillRepaid    FillOutcome = "repaid"     // the deposit was minted to the filler
-	FillNotRepaid FillOutcome = "not_repaid" // the deposit was refunded or voided
+	FillNotRepaid FillOutcome = "not_repaid" // the deposit was refunded
+	FillVoided    FillOutcome = "voided"     // a repair voided the deposit, and a delivery that it rewound may have repaid the filler
 	FillUnbacked  FillOutcome = "unbacked"   // a reorg removed the deposit, which repays the filler if it is made again
 )
+
+// Filling is the fact that a filler has paid a fast deposit's recipient.
+type Filling struct {
+	Filler common.Address
+	Tx     Tx
+}
+
+func offerOf(f *Facts) *Offer {
+	lot, _ := f.Entry.Lot()
+	return &Offer{lot.ID, f.ID.Number - lot.First, f.ID.Lane, f.Offer.FeeBps, f.Offer.Fee(f.Entry.Amount), clock(f.Offer.FillBy)}
+}
+
+// SetFill adds a fill to a fast deposit whose stage is decided.
+func (t *Transfer) SetFill(filling Filling) {
+	t.Fill = &Fill{filling.Filler, t.Offer.Fee, t.Amount - t.Offer.Fee, filling.Tx, filling.Tx.Confirmations.Reached(), FillWaiting}
+	switch {
+	case t.Stage == Repaid:
+		t.Fill.Outcome = FillRepaid
+	case t.Stage == Reorged || t.Stage == Failed:
+		t.Fill.Outcome = FillUnbacked
+	case t.Refund != nil || t.Stage == Minted:
+		t.Fill.Outcome = FillNotRepaid
+	case t.Stage == Voided:
+		t.Fill.Outcome = FillVoided
+	}
+}

@@ -14,6 +14,7 @@ import (
 // Statement is what one account did with the bridge in a period. Each movement counts at the time of the block that made it.
 type Statement struct {
 	Account  common.Address `json:"account"`
+	Route    string         `json:"route"`
 	From     time.Time      `json:"from" doc:"The period's first second."`
 	To       time.Time      `json:"to" doc:"The first second after the period."`
 	Final    bool           `json:"final" doc:"Both ledgers have a final block after the period, and agree. Until then the figures can change."`
@@ -28,6 +29,7 @@ func (s *Statement) Book(side protocol.Side) *Book { return [...]*Book{&s.Ashgro
 
 // Book is one ledger's part of a Statement. All amounts are at face value.
 type Book struct {
+	Ledger  string  `json:"ledger_name" example:"cedar" doc:"The ledger's name in the network."`
 	Opening Balance `json:"opening" doc:"At the last block before the period."`
 	Closing Balance `json:"closing" doc:"At the last block of the period, up to as_of."`
 	Flows
@@ -39,18 +41,24 @@ type Book struct {
 }
 
 // Flows are the sums of an account's transfers on one ledger. What was in flight before, plus what was sent, equals what was
-// delivered, refunded, owed and voided, plus what is in flight.
+// delivered, passed on, refunded, owed and voided, plus what is in flight.
 type Flows struct {
-	Sent           Total           `json:"sent" doc:"Deposited or burned by the account."`
-	Received       Total           `json:"received" doc:"Minted or released to the account."`
-	Refunded       Total           `json:"refunded" doc:"The account's deposits that were paid back to it."`
-	Delivered      Total           `json:"delivered" doc:"The account's transfers from this ledger that reached their recipients."`
-	Owed           Total           `json:"owed" doc:"The account's transfers from this ledger that became debts, or whose refunds did."`
-	Voided         Total           `json:"voided" doc:"The account's transfers from this ledger that were passed over after a repair."`
-	InFlightBefore Total           `json:"in_flight_before" doc:"The account's transfers from this ledger that were on their way, or on their way back, when the period began."`
-	InFlight       Total           `json:"in_flight" doc:"The same when the period ended."`
-	Incoming       Total           `json:"incoming" doc:"Transfers to the account on this ledger that were on their way when the period ended."`
-	Loss           protocol.Amount `json:"loss" doc:"What a wind-down kept back from the payments to the account."`
+	Sent            Total           `json:"sent" doc:"Deposited or burned by the account."`
+	Received        Total           `json:"received" doc:"Minted or released to the account."`
+	Filled          Total           `json:"filled" doc:"Paid to the account by fillers of fast deposits, less their fees. Those deposits are not in received."`
+	Repaid          Total           `json:"repaid" doc:"Minted to the account for the fills that it made. What it paid for them counts as outside."`
+	Returned        Total           `json:"returned" doc:"Paid to the account as the refund address of onward transfers."`
+	OrderFees       Total           `json:"order_fees" doc:"Paid by the account, on top of sent, for having its orders submitted."`
+	OrderFeesEarned Total           `json:"order_fees_earned" doc:"Paid to the account as the fees of orders."`
+	PassedOn        Total           `json:"passed_on" doc:"The account's onward burns that reached Ashgrove, and its onward deposits that were paid to their refund addresses."`
+	Refunded        Total           `json:"refunded" doc:"The account's deposits that were paid back to it."`
+	Delivered       Total           `json:"delivered" doc:"The account's transfers from this ledger that reached their recipients, or repaid their fillers."`
+	Owed            Total           `json:"owed" doc:"The account's transfers from this ledger that became debts, or whose refunds did."`
+	Voided          Total           `json:"voided" doc:"The account's transfers from this ledger that were passed over after a repair."`
+	InFlightBefore  Total           `json:"in_flight_before" doc:"The account's transfers from this ledger that were on their way, or on their way back, when the period began."`
+	InFlight        Total           `json:"in_flight" doc:"The same when the period ended."`
+	Incoming        Total           `json:"incoming" doc:"Transfers to the account on this ledger that were on their way when the period ended."`
+	Loss            protocol.Amount `json:"loss" doc:"What a wind-down kept back from the payments to the account."`
 }
 
 // Total is a number of transfers and their sum.
@@ -83,14 +91,14 @@ const NodeRateSpent = "This replica's node_rate is spent. Ask again in a second.
 
 // PaidIn is what the bridge paid to the account.
 func (b *Book) PaidIn() protocol.Amount {
-	return b.Received.Amount + b.Refunded.Amount + b.Rewound.Amount + b.Debt.Paid - b.Loss
+	return b.Received.Amount + b.Refunded.Amount + b.Repaid.Amount + b.Returned.Amount + b.Rewound.Amount + b.Debt.Paid - b.Loss
 }
 
 // SetBalances also sets Outside, if both are known.
 func (b *Book) SetBalances(opening, closing Balance) {
 	b.Opening, b.Closing, b.Outside = opening, closing, nil
 	if opening.Amount != nil && closing.Amount != nil {
-		b.Outside = new(Difference(*closing.Amount - *opening.Amount + b.Sent.Amount - b.PaidIn()))
+		b.Outside = new(Difference(*closing.Amount - *opening.Amount + b.Sent.Amount + b.OrderFees.Amount - b.PaidIn() - b.Filled.Amount - b.OrderFeesEarned.Amount))
 	}
 }
 

@@ -84,6 +84,8 @@ func (p Progress) String() string { return fmt.Sprintf("%d of %d", p.Have, p.Nee
 type Tx struct {
 	Hash  common.Hash `json:"hash"`
 	Block uint64      `json:"block,omitempty"`
+	// Time is that of its block. Only the API's index knows it.
+	Time time.Time `json:"-"`
 	// Confirmations count toward the number that the transfer's lane requires on that ledger.
 	Confirmations Progress `json:"confirmations,omitzero"`
 }
@@ -121,6 +123,8 @@ type Transfer struct {
 	// Onward is set if it is an onward burn. To then names its last ledger, unless the reader knows no route to that one.
 	Onward *Onward `json:"onward,omitempty"`
 	To     string  `json:"to,omitempty"`
+	// FirstLeg is the onward burn that an onward deposit carries on, if the reader has seen that.
+	FirstLeg ID `json:"first_leg,omitzero"`
 	// RefundTo gets the dollars on Ashgrove if an onward burn or an onward deposit goes no further.
 	RefundTo common.Address `json:"refund_to,omitzero"`
 
@@ -213,6 +217,19 @@ func (t Transfer) Credit() (protocol.Amount, *Tx) {
 		return t.Amount, t.Destination
 	}
 	return 0, nil
+}
+
+// RefundTx returns the transaction on Ashgrove that paid a Refunded transfer back, or nil.
+func (t Transfer) RefundTx() *Tx {
+	switch {
+	case t.Stage != Refunded:
+		return nil
+	case t.Onward != nil && t.Onward.Deposit != nil:
+		return t.Onward.Deposit.RefundTx()
+	case t.Onward != nil && t.Onward.Returned != nil:
+		return t.Onward.Returned
+	}
+	return t.Leg().Destination
 }
 
 // Spendable reports that the recipient has the money. A reorg can undo that until the transaction of Credit has its confirmations.

@@ -105,7 +105,7 @@ func (s stretch) logsOf(ctx context.Context, block uint64, leaveOut func(types.L
 	if err != nil {
 		return nil, err
 	}
-	events := []common.Hash{s.Event}
+	events := bridge.QueueTopics
 	if s.Event == bridge.DeliveredTopic {
 		events = bridge.DeliveryTopics
 	}

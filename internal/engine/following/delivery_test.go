@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/internal/engine/enginetest"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -44,14 +45,25 @@ func park(w *audittest.World, count int, inOneBlock bool) []protocol.Entry {
 }
 
 // deliveryOf asks a new snapshot what became of an entry of lane 0.
-func deliveryOf(t *testing.T, w *audittest.World, end bridge.Bridge, side protocol.Side, number uint64, entry protocol.Entry) (*transfer.Delivery, error) {
-	s := Snapshot{
+func deliveryOf(t *testing.T, w *audittest.World, end bridge.Bridge, side protocol.Side, number uint64, entry protocol.Entry) (transfer.Transfer, error) {
+	s := &Snapshot{
 		Destination: viewOf(end, w.Source(side.Outbound()).Tip().Header), Inbox: w.Status(side),
 		inboxLogs: map[laneEpoch]*reading.LaneLog{}, payments: map[common.Address]*debtPayments{},
 	}
-	facts := transfer.Facts{ID: transfer.ID{Number: number}, Entry: entry}
-	_, err := s.addDelivery(t.Context(), &facts)
-	return facts.Delivery, err
+	return describeIn(t, s, 0, number, entry)
+}
+
+// describeIn describes an entry as if an outbox had confirmed it.
+func describeIn(t *testing.T, s *Snapshot, lane int, number uint64, entry protocol.Entry) (transfer.Transfer, error) {
+	r := &records{Snapshot: s, entry: bridge.Queued{Entry: entry, Lane: lane, Before: protocol.Position{Count: number - 1}}}
+	sent := &gather.Sent{Entry: entry, Lane: lane, Number: number, Tx: transfer.NewTx(common.Hash{}, 1, 1, 1)}
+	return gather.Describe(t.Context(), &s.way, sent, withoutRefunds{r})
+}
+
+type withoutRefunds struct{ *records }
+
+func (withoutRefunds) Refund(context.Context) (*transfer.Transfer, error) {
+	return new(transfer.Transfer), nil
 }
 
 func TestNoMissingLogChangesWhatBecameOfATransfer(t *testing.T) {
@@ -69,7 +81,7 @@ func hideEachLog(t *testing.T, inOneBlock bool) {
 		for i, entry := range entries {
 			node.Hide = nil
 			want := must.Get(deliveryOf(t, w, w.End(side), side, uint64(i+1), entry))
-			if want.Outcome == protocol.Credited || want.Fate.Struck > 0 || (want.DebtPayment != nil) != (i+1 < len(entries)) {
+			if (want.Skipped == "" && want.Debt == transfer.Fate{}) || want.Debt.Struck > 0 || (want.Stage == transfer.Released) != (i+1 < len(entries)) {
 				t.Fatalf("entry %d on %s: %+v", i+1, side, want)
 			}
 			for _, block := range node.Blocks {
@@ -117,10 +129,9 @@ func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
 		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(enginetest.Creditor)))
 		got := must.Get(deliveryOf(t, w, w.End(protocol.Ashgrove), protocol.Ashgrove, 1, small))
 		s := must.Get(tracerOf(t, w).snapshot(t.Context(), protocol.Payouts))
-		last := transfer.Facts{ID: transfer.ID{Lane: 2, Number: 2}, Entry: large}
-		must.Get(s.addDelivery(t.Context(), &last))
-		if got.Fate.Paid != small.Amount || last.Delivery.Fate.Owed != min(balanceOf(t, w).Owed, large.Amount) || (last.Delivery.Fate.Owed == 0) != (part == 2) {
-			t.Fatalf("after part %d of 3: %+v and %+v", part+1, got, last.Delivery)
+		last := must.Get(describeIn(t, s, 2, 2, large))
+		if got.Debt.Paid != small.Amount || last.Debt.Owed != min(balanceOf(t, w).Owed, large.Amount) || (last.Debt.Owed == 0) != (part == 2) {
+			t.Fatalf("after part %d of 3: %+v and %+v", part+1, got, last)
 		}
 	}
 }
@@ -130,7 +141,7 @@ func TestABlockFullOfOneCreditorsPaymentsDoesNotHideAStatus(t *testing.T) {
 	w := audittest.New(t, enginetest.Sender)
 	entries, end := park(w, 2*protocol.ChunkSize, true), w.End(protocol.Ashgrove)
 	end.RPC = mostPayments{end.RPC}
-	if got := must.Get(deliveryOf(t, w, end, protocol.Ashgrove, 1, entries[0])); got.DebtPayment == nil {
+	if got := must.Get(deliveryOf(t, w, end, protocol.Ashgrove, 1, entries[0])); got.Stage != transfer.Released {
 		t.Errorf("the first payout was paid, and is %+v", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -67,64 +68,65 @@ func withMoved(ranges []bridge.Range, from bridge.Range, to protocol.Amount) []b
 	return ranges
 }
 
-// addDebt gathers the facts about a payout that was parked at a position of its recipient's line.
-func (s *Snapshot) addDebt(ctx context.Context, f *transfer.Facts, position protocol.Amount) error {
-	ranges := []bridge.Range{{Creditor: f.Entry.Recipient, Position: position, Amount: f.Entry.Amount}}
-	fate, err := s.Destination.Fate(ctx, s.Destination.Head.Hash, ranges[0])
-	if f.Delivery.Fate = transfer.Fate(fate); err != nil || (fate.Owed == f.Entry.Amount && !s.isRecent(s.Inbox.CorrectedAt, f.ID.Lane)) {
-		return err
+// settlementsOf returns what was done to a range of a creditor's line, oldest first. It reads no log of a debt that is whole.
+func (s *Snapshot) settlementsOf(ctx context.Context, debt bridge.Range, lane int) ([]gather.Settlement, error) {
+	fate, err := s.Destination.Fate(ctx, s.Destination.Head.Hash, debt)
+	if err != nil || (fate.Owed == debt.Amount && !s.isRecent(s.Inbox.CorrectedAt, lane)) {
+		return nil, err
 	}
-	corrections, err := s.correctionsOf(ctx, f.Entry.Recipient)
+	corrections, err := s.correctionsOf(ctx, debt.Creditor)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	var parts []loggedDebt
+	var struck protocol.Amount
+	ranges := []bridge.Range{debt}
 	for _, c := range corrections {
-		if overlapOfAll(ranges, c.Range) == 0 {
-			continue
-		}
-		f.Delivery.IsFateRecent = s.isRecent(c.block, f.ID.Lane)
+		part := overlapOfAll(ranges, c.Range)
 		if c.Kind == bridge.DebtRestored {
-			ranges = withMoved(ranges, c.Range, c.NewPosition)
+			ranges, struck = withMoved(ranges, c.Range, c.NewPosition), struck-part
 		} else {
-			f.Repair = s.destinationTx(c.tx, c.block, protocol.Lanes-1)
+			struck += part
+		}
+		if c.Amount = part; part > 0 {
+			parts = append(parts, c)
 		}
 	}
-	if fate.Struck > 0 && f.Repair.Block == 0 {
-		return fmt.Errorf("a repair struck %s: %w", f.ID, reading.ErrNoLog)
+	if struck != fate.Struck {
+		return nil, fmt.Errorf("a repair struck a debt to %s: %w", debt.Creditor, reading.ErrNoLog)
 	}
-	return s.addDebtPayments(ctx, f, ranges)
+	for i, left := 0, fate.Paid; left > 0; i++ { // It goes back through the creditor's payments until they add up.
+		payment, err := s.debtPayment(ctx, debt.Creditor, i)
+		if err != nil {
+			return nil, err
+		}
+		if payment.Amount = min(overlapOfAll(ranges, payment.Range), left); payment.Amount > 0 {
+			parts, left = append(parts, payment), left-payment.Amount
+		}
+	}
+	slices.SortFunc(parts, func(a, b loggedDebt) int { return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.index, b.index)) })
+	settlements := make([]gather.Settlement, len(parts))
+	for i, part := range parts {
+		settlements[i] = gather.Settlement{
+			Kind: part.Kind, Amount: part.Amount, Tx: s.destinationTx(part.tx, part.block, lane), Deep: s.destinationTx(part.tx, part.block, protocol.Lanes-1),
+		}
+		if part.Kind == bridge.DebtPaid && err == nil {
+			settlements[i].Ratio, err = s.ratioAt(ctx, part.place)
+		}
+	}
+	return settlements, err
+}
+
+// addDebt is for a payout whose facts are not gathered from an outbox. It was parked at a position of a creditor's line.
+func (s *Snapshot) addDebt(ctx context.Context, f *transfer.Facts, position protocol.Amount) error {
+	settlements, err := s.settlementsOf(ctx, bridge.Range{Creditor: gather.Payee(f.Entry), Position: position, Amount: f.Entry.Amount}, f.ID.Lane)
+	gather.AddDebt(f, settlements)
+	return err
 }
 
 // isRecent reports whether a block of the destination lacks a lane's confirmations.
 func (s *Snapshot) isRecent(block uint64, lane int) bool {
 	return !s.destinationTx(common.Hash{}, block, lane).Confirmations.Reached()
-}
-
-// addDebtPayments goes back through a creditor's payments until they add up to what was paid of some ranges.
-func (s *Snapshot) addDebtPayments(ctx context.Context, f *transfer.Facts, ranges []bridge.Range) error {
-	var sent protocol.Amount
-	for i, left := 0, f.Delivery.Fate.Paid; left > 0; i++ {
-		payment, err := s.debtPayment(ctx, f.Entry.Recipient, i)
-		if err != nil {
-			return err
-		}
-		part := min(overlapOfAll(ranges, payment.Range), left)
-		if part == 0 {
-			continue
-		}
-		if f.Delivery.DebtPayment == nil {
-			f.Delivery.DebtPayment = new(s.destinationTx(payment.tx, payment.block, f.ID.Lane))
-			f.Delivery.IsFateRecent = f.Delivery.IsFateRecent || s.isRecent(payment.block, f.ID.Lane)
-		}
-		ratio, err := s.ratioAt(ctx, payment.place)
-		if err != nil {
-			return err
-		}
-		if left, sent = left-part, sent+reading.ShareOf(ratio, part); ratio.IsShared() {
-			f.Delivery.PaidOut = &sent
-		}
-	}
-	return nil
 }
 
 // debtPayment returns the payment to a creditor that has so many after it. Each names the block of the one before, so the

@@ -14,3 +14,8 @@ type Follower struct {
 
 // New returns a Follower that uses a Reader's connections.
 func New(reader *reading.Reader) *Follower { return &Follower{Reader: reader} }
+
+func (c *Follower) on(route protocol.Route) (*Follower, error) {
+	reader, err := c.On(route.Name)
+	return New(reader), err
+}

@@ -75,7 +75,8 @@ func TestScaleAWaitIsExplainedWithoutReadingTheBacklog(t *testing.T) {
 	for number, want := range map[uint64]transfer.Reason{50_000: "", 50_001: transfer.ForCap} {
 		*provider.Meter = bridgetest.Meter{}
 		s := Snapshot{Source: viewOf(contract, head), Destination: viewOf(contract, head), Outbox: status, Inbox: inbox}
-		s.Route.Direction, s.Books.MintRoom = protocol.Deposits, reading.BigOf(1<<60)
+		s.Route.Direction, s.Books = protocol.Deposits, bridge.Books{Held: new(big.Int), Owed: new(big.Int), MintRoom: reading.BigOf(1 << 60)}
+		s.way.DirectionStatus, s.way.Direction = s.Status(), protocol.Deposits
 		s.outboxLogs[0] = &reading.LaneLog{Contract: contract, Event: bridge.QueuedTopic, Tip: bridge.TallyOf(status.Outbox[0])}
 		got, err := s.Obstacle(t.Context(), must.Get(s.Entry(t.Context(), 0, number, 0)))
 		t.Logf("entry %d: %d requests, %d KB", number, provider.Requests, provider.LogBytes>>10)

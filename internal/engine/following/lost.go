@@ -117,7 +117,7 @@ func (s *Snapshot) lostIn(ctx context.Context, repairs []repair) (Lost, error) {
 		}
 		for _, e := range slices.DeleteFunc(left, func(e rewound) bool { return e.Kind == protocol.Refund }) {
 			key := lostPayment{e.Recipient, e.Amount}
-			lost.byPayment[key] = append(lost.byPayment[key], Orphan{From: e.Sender, Tx: e.Tx})
+			lost.byPayment[key] = append(lost.byPayment[key], Orphan{From: e.payer(), Tx: e.Tx})
 		}
 	}
 	return lost, nil

@@ -28,6 +28,14 @@ type Orphan struct {
 	Kept    uint64      // Its repair took back none of the lane's entries up to this number.
 }
 
+// payer is zero where the entry does not say whose tokens moved.
+func (e *rewound) payer() common.Address {
+	if e.Kind.IsOnward() {
+		return common.Address{}
+	}
+	return e.RefundTo()
+}
+
 // Orphans is what the repairs since some block have left.
 type Orphans struct {
 	// List has those of each lane in the order in which they were sent.
@@ -79,7 +87,7 @@ func (c *Follower) Orphans(ctx context.Context, source protocol.Side, sender com
 			}
 			for _, e := range left {
 				if e.Kind != protocol.Refund {
-					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, e.kept})
+					found.List = append(found.List, Orphan{e.payer(), e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, e.kept})
 				}
 			}
 		}
@@ -107,7 +115,7 @@ func (c *Follower) OrphansSince(ctx context.Context, source protocol.Side, since
 			left, err = s.orphansOf(ctx, repairs, lane)
 			for _, e := range left {
 				if e.Kind != protocol.Refund {
-					found = append(found, Orphan{From: e.Sender, To: e.Recipient, Amount: e.Amount, Outcome: e.Outcome, Tx: e.Tx, Number: e.number, Kept: e.kept})
+					found = append(found, Orphan{From: e.payer(), To: e.Recipient, Amount: e.Amount, Outcome: e.Outcome, Tx: e.Tx, Number: e.number, Kept: e.kept})
 				}
 			}
 		}
@@ -154,9 +162,9 @@ func (s *Snapshot) orphansOf(ctx context.Context, repairs []repair, lane int) (a
 			if err != nil {
 				return nil, err
 			}
-			if entry.Detail = 0; !isCounted[id] { // A copy may have a different deadline.
+			if !isCounted[id] {
 				isCounted[id] = true
-				voided[entry.Entry]++
+				voided[likeness(entry.Entry)]++
 			}
 		}
 	}
@@ -164,9 +172,8 @@ func (s *Snapshot) orphansOf(ctx context.Context, repairs []repair, lane int) (a
 		if e.Outcome == protocol.Voided {
 			return true
 		}
-		e.Detail = 0
-		voided[e.Entry]--
-		return voided[e.Entry] >= 0
+		voided[likeness(e.Entry)]--
+		return voided[likeness(e.Entry)] >= 0
 	}), nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -35,14 +36,19 @@ func (s *Snapshot) QueueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	return q
 }
 
-// valueOfNext returns the value of a lane's first n transfers in flight. The cursor's value has the void ones already, even those behind.
+// valueOfNext returns the value of a lane's first n transfers in flight.
 func (s *Snapshot) valueOfNext(ctx context.Context, lane int, n uint64) (protocol.Amount, error) {
-	cursor := s.Inbox.Cursors[lane]
-	sent, err := s.sentThrough(ctx, lane, cursor.Count+n)
+	sent, err := s.sentThrough(ctx, lane, s.Inbox.Cursors[lane].Count+n)
 	if err != nil {
 		return 0, err
 	}
-	behind, err := s.voidValueAfter(ctx, lane, cursor.Count+n)
+	return s.valueUpTo(ctx, lane, sent)
+}
+
+// valueUpTo returns the value between a lane's cursor and a later place. The cursor's value has the void entries already, even those behind.
+func (s *Snapshot) valueUpTo(ctx context.Context, lane int, sent bridge.Tally) (protocol.Amount, error) {
+	cursor := s.Inbox.Cursors[lane]
+	behind, err := s.voidValueAfter(ctx, lane, sent.Count)
 	value := new(big.Int).Add(sent.Value, new(big.Int).SetUint64(uint64(behind)))
 	if err != nil || value.Cmp(cursor.Value) < 0 {
 		return 0, err

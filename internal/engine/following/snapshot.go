@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/feed"
 	"trestle.example/trestle/protocol"
@@ -50,6 +51,11 @@ type Snapshot struct {
 	marks           map[voidWord]*big.Int
 	voids           [protocol.Lanes]map[uint64]protocol.Amount
 	rewinds         map[voidWord][]rewound
+	way             gather.Way
+	fees            reading.Memo[uint64, orderFees] // by block
+	ownFees         map[common.Hash]orderFees       // of the transaction that the request names
+	fills           map[common.Hash]*lotFills
+	parcels         map[common.Hash]*parcelFate
 }
 
 type laneEpoch struct {
@@ -62,6 +68,7 @@ func (c *Follower) TakeSnapshot(ctx context.Context, direction protocol.Directio
 		Deployment: c.Deployment, Route: c.Deployment.Leg(direction), signers: c.Signers(), feeds: c.Feeds, lost: &c.lost[direction.Destination()],
 		Source: both[direction.Source()], Destination: both[direction.Destination()],
 		inboxLogs: map[laneEpoch]*reading.LaneLog{}, payments: map[common.Address]*debtPayments{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
+		fills: map[common.Hash]*lotFills{}, parcels: map[common.Hash]*parcelFate{},
 	}
 	var source, destination reading.LedgerState
 	if err := both.Together(ctx,
@@ -72,6 +79,7 @@ func (c *Follower) TakeSnapshot(ctx context.Context, direction protocol.Directio
 	}
 	s.Outbox, s.Inbox, s.Books = source.Status, destination.Status, destination.Books
 	s.MintStop = cmp.Or(source.MintStop, destination.MintStop)
+	s.way = gather.Way{DirectionStatus: s.Status(), Direction: direction, Time: s.Destination.Head.Time, Route: c.Route, Network: c.Network}
 	for lane, tip := range s.Outbox.Outbox {
 		s.outboxLogs[lane] = &reading.LaneLog{Contract: s.Source.Bridge, Lane: lane, Event: bridge.QueuedTopic, Tip: bridge.TallyOf(tip)}
 	}
@@ -101,15 +109,13 @@ func (s *Snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 		for next := chunk + 1; len(chunks) < chunksAtOnce && next*protocol.ChunkSize < s.through[lane]; next++ {
 			chunks = append(chunks, next)
 		}
-		logs, err := s.Source.RPC.Logs(ctx, reading.Between(s.Source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, chunks...), block, block))
+		logs, err := s.Source.RPC.Logs(ctx, reading.Between(s.Source.ChunkFilter(bridge.QueueTopics, lane, chunks...), block, block))
 		if err != nil {
 			return bridge.Run{}, err
 		}
-		runs := make([]bridge.Run, len(logs))
-		for i := range logs {
-			if runs[i], err = s.Source.ParseQueued(&logs[i]); err != nil {
-				return bridge.Run{}, err
-			}
+		runs, err := s.Source.ParseRuns(logs)
+		if err != nil {
+			return bridge.Run{}, err
 		}
 		*cached = queuedChunks{chunks, block, runs}
 	}
@@ -138,33 +144,6 @@ func (s *Snapshot) Entry(ctx context.Context, lane int, number, block uint64) (b
 		s.listed[lane] = run.Queued()
 	}
 	return s.listed[lane][number-run.First()], nil
-}
-
-// facts gathers what transfer.Describe needs to know about an entry. If the entry was skipped, it also returns the
-// number of the refund.
-func (s *Snapshot) facts(ctx context.Context, entry bridge.Queued) (f transfer.Facts, refund uint64, err error) {
-	f = transfer.Facts{
-		ID:    transfer.ID{Direction: s.Route.Direction, Lane: entry.Lane, Number: entry.Number()},
-		Entry: entry.Entry, Owner: entry.Owner, Ref: entry.Ref, Threshold: uint64(s.Inbox.Threshold), Paused: s.Inbox.Paused,
-		WindingDown: s.Inbox.WindingDown, Source: s.sourceTx(entry.Tx, entry.Block, entry.Lane),
-	}
-	if entry.Number() <= s.Inbox.Cursors[entry.Lane].Count {
-		refund, err = s.addDelivery(ctx, &f)
-		return f, refund, err
-	}
-	if f.MarkedVoid, err = s.isVoid(ctx, f.ID); err != nil {
-		return f, 0, err
-	}
-	if f.MarkedVoid && f.Confirmed() {
-		return f, 0, s.addCopies(ctx, &f, s.Destination.Head.Number)
-	}
-	if f.Diverged, err = s.hasDiverged(ctx, entry); err != nil || f.Diverged || !f.Confirmed() {
-		return f, 0, err
-	}
-	if f.Signatures = s.signatures(ctx, f.ID); f.Signed() {
-		f.Obstacle, err = s.Obstacle(ctx, entry)
-	}
-	return f, 0, err
 }
 
 // hasDiverged reports whether the inbox has consumed anything but a prefix of the outbox, in an entry's lane.
@@ -200,53 +179,6 @@ func (s *Snapshot) sentThrough(ctx context.Context, lane int, count uint64) (bri
 
 func (s *Snapshot) sourceTx(tx common.Hash, block uint64, lane int) transfer.Tx {
 	return transfer.NewTx(tx, block, s.Source.Head.Number, s.sourceRule.Required(lane, block))
-}
-
-// Obstacle returns what blocks the delivery of a signed entry, if anything does. It reads none of the entries ahead,
-// because each Queued event has the lane's cumulative value.
-func (s *Snapshot) Obstacle(ctx context.Context, entry bridge.Queued) (transfer.Reason, error) {
-	lane, room := entry.Lane, s.Inbox.Room(entry.Lane)
-	if isStopped, err := s.isTokenStopped(ctx); isStopped || err != nil {
-		return transfer.ForToken, err
-	}
-	if inFlight := s.Status().InFlight(lane); inFlight <= room && s.shortage(reading.BigOf(uint64(inFlight))) == "" {
-		return "", nil
-	}
-	run, err := s.run(ctx, lane, entry.Number(), entry.Block)
-	if err != nil {
-		return "", err
-	}
-	// An expired deposit mints nothing, and spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
-	hasExpired := false
-	if entry.Kind == protocol.Deposit && entry.Detail < s.Destination.Head.Time {
-		front, err := s.Entry(ctx, lane, s.Inbox.Cursors[lane].Count+1, 0)
-		if err != nil {
-			return "", err
-		}
-		if hasExpired = front.Detail < s.Destination.Head.Time; hasExpired {
-			room = protocol.Amount(s.Inbox.Allowance.BurstRoom[lane])
-		}
-	}
-	// A repair counts every void entry into the cursor's value in advance, also those behind this one.
-	voidBehind, err := s.voidValueAfter(ctx, entry.Lane, entry.Number())
-	needed := new(big.Int).Sub(run.At(entry.Number()).Value, s.Inbox.Cursors[lane].Value)
-	if needed.Add(needed, reading.BigOf(uint64(voidBehind))).Cmp(reading.BigOf(uint64(room))) > 0 {
-		return transfer.ForCap, err
-	} else if hasExpired {
-		return "", err
-	}
-	return s.shortage(needed), err
-}
-
-// shortage returns why the destination could not pay a value that the caps have room for, if it could not.
-func (s *Snapshot) shortage(value *big.Int) transfer.Reason {
-	switch isMint := s.Route.Direction == protocol.Deposits; {
-	case isMint && !s.Inbox.WindingDown && s.Books.MintRoom.Cmp(value) < 0:
-		return transfer.ForToken
-	case !isMint && s.Books.Held.Cmp(s.Books.ShareOf(new(big.Int).Add(s.Books.Owed, value))) < 0:
-		return transfer.ForBacking
-	}
-	return ""
 }
 
 // isTokenStopped reports whether the dollar's issuer has paused it, or blocked the Escrow.

@@ -26,10 +26,17 @@ func (c *Follower) Status(ctx context.Context, tx common.Hash) ([]transfer.Trans
 	})
 }
 
-// StatusOf describes the transfer that has an ID. Its errors are like those of Status.
+// StatusOf describes the transfer that has an ID, on whichever route that names. Its errors are like those of Status.
 func (c *Follower) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
 	if !id.Valid() {
 		return transfer.Transfer{}, fmt.Errorf("%w: %s is not an ID", reading.ErrUnknown, id)
+	}
+	route, id, err := id.Find(c.Network)
+	if err == nil && route.Name != c.Route.Name {
+		c, err = c.on(route)
+	}
+	if err != nil {
+		return transfer.Transfer{}, err
 	}
 	return reading.Read(ctx, c.Reader, func(both reading.Views) (transfer.Transfer, error) {
 		transfers, err := c.describe(ctx, both, func(tr *tracer) ([]transfer.Transfer, error) {

@@ -2,10 +2,12 @@ package following
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -18,6 +20,12 @@ type tracer struct {
 	snapshots map[protocol.Direction]*Snapshot
 	// lacksEntries means that a delivery has used numbers which the source does not show.
 	lacksEntries bool
+	// omitsFees spares a request for each block, for a caller that knows its own orders.
+	omitsFees bool
+	// others has the tracers of the routes that onward burns go to, by chain ID. One that cannot be read is nil.
+	others map[uint64]*tracer
+	// forwards has the onward deposits of the transaction that was last asked for one.
+	forwards map[common.Hash][]bridge.Run
 }
 
 func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s *Snapshot, err error) {
@@ -48,42 +56,27 @@ func (tr *tracer) noTransfer(on *reading.View, tx transfer.Tx) error {
 	asOf, isFinal := tr.views.AsOf(), tx.Confirmations.Reached()
 	detail := fmt.Sprintf("Transaction %s ran in %s block %d, and neither sent nor delivered a transfer", tx.Hash, on.Title, tx.Block)
 	if on.Side == protocol.Brindle {
-		detail += ". An instant payment is such a transaction, because it does not cross the bridge"
+		detail += ". An instant payment is such a transaction, because it does not cross the bridge. So is a fill: ask by its deposit"
 	}
 	return &reading.UnknownError{AsOf: asOf, Ran: &reading.Ran{Ledger: on.Side.String(), Block: tx.Block, Final: isFinal}, Blocks: asOf.Blocks(tr.client.Deployment), Detail: detail, IsFinal: isFinal}
 }
 
-// trace describes an entry of an outbox, and its refund if it has one.
-func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (transfer.Transfer, error) {
-	s, err := tr.snapshot(ctx, direction)
-	if err != nil {
+// trace describes an entry of an outbox, and its refund or its second leg if it has one.
+func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (_ transfer.Transfer, err error) {
+	r := &records{tracer: tr, entry: entry}
+	if r.Snapshot, err = tr.snapshot(ctx, direction); err != nil {
 		return transfer.Transfer{}, err
 	}
-	facts, refund, err := s.facts(ctx, entry)
-	if err == nil && facts.Delivery != nil && facts.Delivery.Outcome.Skipped() {
-		facts.Delivery.Refund = new(transfer.Transfer)
-		*facts.Delivery.Refund, err = tr.traceRefund(ctx, entry.Lane, refund, facts.Delivery.Tx.Block)
+	sent := gather.Sent{
+		Entry: entry.Entry, Lane: entry.Lane, Number: entry.Number(), Tx: r.sourceTx(entry.Tx, entry.Block, entry.Lane),
+		Owner: entry.Owner, Ref: entry.Ref, Offer: entry.Offer,
 	}
-	if err != nil {
-		return transfer.Transfer{}, err
+	if !tr.omitsFees {
+		if sent.Fee, err = r.orderFee(ctx); err != nil {
+			return transfer.Transfer{}, err
+		}
 	}
-	return transfer.Describe(facts), nil
-}
-
-// traceRefund describes a refund, which Brindle queued in the block where it skipped the deposit.
-func (tr *tracer) traceRefund(ctx context.Context, lane int, number, block uint64) (transfer.Transfer, error) {
-	s, err := tr.snapshot(ctx, protocol.Payouts)
-	if err != nil {
-		return transfer.Transfer{}, err
-	}
-	entry, err := s.Entry(ctx, lane, number, block)
-	if err == nil && entry.Kind != protocol.Refund {
-		err = errors.New("the ledger changed while it was being read; ask again")
-	}
-	if err != nil {
-		return transfer.Transfer{}, err
-	}
-	return tr.trace(ctx, protocol.Payouts, entry)
+	return gather.Describe(ctx, &r.way, &sent, r)
 }
 
 func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
@@ -131,14 +124,14 @@ func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Directi
 	for number := run.First(); run.Has(number) && number <= sent; number++ {
 		entry, err := s.Entry(ctx, run.Lane, number, 0)
 		if err != nil {
-			first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}
+			first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}.On(tr.client.Route)
 			return nil, fmt.Errorf("it delivered entries from %s on, which were not all found: %w", first, err)
 		}
 		t, err := tr.trace(ctx, direction, entry)
 		if err != nil {
 			return nil, err
 		}
-		if entry.Entry == run.Entry(number) || t.Stage == transfer.Held {
+		if entry.Bare() == run.Entry(number).Bare() || t.Stage == transfer.Held {
 			transfers = append(transfers, t)
 		}
 	}

@@ -34,14 +34,14 @@ type Tracked struct {
 
 // Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
 // block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports are void.
-// The answers are as of the blocks of the last Advance, which must reach least.
+// The answers are as of the blocks of the last Advance, which must reach least. They have no OrderFee.
 //
 // Unless it is nil, last is the Watch of the same payments. Those of a lane that it shows to be unchanged are not reported.
 func (t *Tracker) Track(
 	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, last *Watch, report func(int, *transfer.Transfer),
 ) (*Watch, error) {
 	ledgers, now := t.ledgers(), time.Now()
-	tr := &tracking{tracer: &tracer{client: t.client}, side: source, payments: payments, now: now}
+	tr := &tracking{tracer: &tracer{client: t.client, omitsFees: true}, side: source, payments: payments, now: now}
 	var blocks [len(protocol.Sides)]transfer.Block
 	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
 	for _, side := range protocol.Sides {
@@ -59,7 +59,7 @@ func (t *Tracker) Track(
 	var current transfer.Transfer
 	tr.report = func(i int, found transfer.Transfer) {
 		if current = found; found.ID.Valid() {
-			tr.watch.lanes[found.ID.Lane].add(&current, &ledgers[protocol.Ashgrove], now)
+			tr.watch.lanes[found.ID.Lane].add(&current, &ledgers, now)
 		}
 		current.AsOf = asOf
 		report(i, &current)
@@ -179,11 +179,11 @@ func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ e
 			} else {
 				lower(&watch.sides[tr.side].height, v.Head.Number+1)
 			}
-			tr.report(i, transfer.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: tr.side.Outbound()}}))
+			tr.report(i, tr.client.describeUnqueued(transfer.Facts{Inclusion: transfer.InMempool}, tr.side.Outbound())[0])
 		case paid.Instant:
 			tx := transfer.NewTx(paid.Tx, paid.Block, v.Head.Number, rule.Required(lane, paid.Block))
 			watch.awaitFinal(tr.side, &tx)
-			tr.report(i, transfer.Transfer{Stage: transfer.Released, Sender: p.From, Recipient: p.To, Amount: p.Amount, Source: tx, Destination: &tx})
+			tr.report(i, transfer.Transfer{Stage: transfer.Released, Route: tr.client.Route.Name, Sender: p.From, Recipient: p.To, Amount: p.Amount, Source: tx, Destination: &tx})
 		default:
 			seen = append(seen, spot{found[n].Entry, paid.Block, i})
 		}

@@ -2,6 +2,7 @@ package following
 
 import (
 	"context"
+	"time"
 
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -13,6 +14,10 @@ type Parked struct {
 	// Legs has a burn, or a deposit and its refund.
 	Legs     []ParkedLeg     `json:"legs"`
 	Position protocol.Amount `json:"position"` // in its creditor's line
+	// These are a fast deposit's, whose Entry is stored without its lot.
+	Offer    *transfer.Offer `json:"offer,omitempty"`
+	Fill     *transfer.Fill  `json:"fill,omitempty"`
+	Deadline time.Time       `json:"deadline,omitzero"`
 }
 
 // ParkedLeg is one crossing of the bridge.
@@ -29,10 +34,13 @@ func (tr *tracking) noteDebt(ctx context.Context, p *Tracked, t *transfer.Transf
 	if t.Debt == (transfer.Fate{}) {
 		p.Parked = nil
 	}
-	if t.Stage != transfer.Owed {
+	if t.Stage != transfer.Owed || (t.Onward != nil && t.Onward.Deposit != nil) { // The second route's debt is not kept.
 		return nil
 	}
 	var parked Parked
+	if t.Offer != nil {
+		parked = Parked{Offer: t.Offer, Fill: t.Fill, Deadline: t.Deadline}
+	}
 	for leg := t; leg != nil; leg = leg.Refund {
 		s, err := tr.snapshot(ctx, leg.Direction)
 		if err != nil || !leg.Destination.Confirmations.Reached() {
@@ -70,5 +78,9 @@ func (tr *tracking) traceParked(ctx context.Context, p *Tracked, legs []ParkedLe
 	if err != nil {
 		return none, err
 	}
-	return transfer.Describe(f), nil
+	t := s.way.Describe(&f)
+	if t.Offer != nil {
+		t.Offer, t.Fill, t.Deadline = p.Parked.Offer, p.Parked.Fill, p.Parked.Deadline
+	}
+	return t, nil
 }

@@ -65,7 +65,7 @@ func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer
 		case !errors.Is(on.inBlock, ethrpc.ErrNotFound):
 			failure = errors.Join(failure, tr.views[side].Named(on.inBlock))
 		case on.inMempool == nil:
-			return describeUnqueued(transfer.Facts{Inclusion: transfer.InMempool, Source: transfer.Tx{Hash: tx}}, protocol.Side(side).Outbound()), nil
+			return tr.client.describeUnqueued(transfer.Facts{Inclusion: transfer.InMempool, Source: transfer.Tx{Hash: tx}}, protocol.Side(side).Outbound()), nil
 		case !errors.Is(on.inMempool, ethrpc.ErrNotFound):
 			failure = errors.Join(failure, tr.views[side].Named(on.inMempool))
 		}
@@ -107,11 +107,12 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 	}
 	source, placed := s.Source, s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1) // With no amount, it is held to the deepest lane.
 	if included.Status != 1 {
-		return describeUnqueued(transfer.Facts{Inclusion: transfer.Reverted, Source: placed, PaidBy: paidInPlaceOf(ctx, source, tx)}, direction), nil
+		return tr.client.describeUnqueued(transfer.Facts{Inclusion: transfer.Reverted, Source: placed, PaidBy: paidInPlaceOf(ctx, source, tx)}, direction), nil
 	}
 	if err := tr.expect(ctx, direction, included.events); err != nil {
 		return nil, err
 	}
+	s.ownFees = map[common.Hash]orderFees{tx: feesIn(included.events)}
 	var sent, delivered, paid []transfer.Transfer
 	for _, event := range included.events {
 		var found []transfer.Transfer
@@ -128,6 +129,12 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 				found, err = tr.traceDebtPayment(ctx, value, event.Log)
 				paid = append(paid, found...)
 			}
+		case bridge.Forwarded:
+			found, err = tr.traceParcel(ctx, value.ID, value.Transfers, event.Log.BlockNumber)
+			paid = append(paid, found...)
+		case bridge.Returned:
+			found, err = tr.traceParcel(ctx, value.ID, value.Transfers, event.Log.BlockNumber)
+			paid = append(paid, found...)
 		}
 		if err != nil {
 			return nil, err
@@ -167,7 +174,9 @@ func isDelivery(event bridge.Event) bool {
 }
 
 // describeUnqueued describes a transaction that has put nothing in the outbox.
-func describeUnqueued(facts transfer.Facts, direction protocol.Direction) []transfer.Transfer {
+func (c *Follower) describeUnqueued(facts transfer.Facts, direction protocol.Direction) []transfer.Transfer {
 	facts.ID.Direction = direction
-	return []transfer.Transfer{transfer.Describe(facts)}
+	t := transfer.Describe(facts)
+	t.SetRoute(c.Route)
+	return []transfer.Transfer{t}
 }

@@ -89,7 +89,7 @@ func (tr *oldTracer) follow(ctx context.Context, direction protocol.Direction, s
 	if err != nil {
 		return t, err
 	}
-	t = transfer.Describe(f)
+	t = s.way.Describe(&f)
 	t.Version1 = true
 	return t, nil
 }

@@ -115,7 +115,7 @@ type voidWord struct {
 type rewound struct {
 	protocol.Entry
 	transfer.Copy
-	refund uint64 // its number, if the entry was skipped
+	filler common.Address
 	// These are the entry's number, and the block that delivered it.
 	number, block uint64
 	kept          uint64 // the cursor that the repair gave its lane
@@ -145,26 +145,31 @@ func (s *Snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (
 	return first, nil
 }
 
-// addCopies finds the repair that voided an entry, and the deliveries that carried the entry out before that. The entry
+// copiesOf finds the repair that voided an entry, and the deliveries that carried the entry out before that. The entry
 // was void at the given block of the destination.
-func (s *Snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint64) (err error) {
-	if f.Repair, err = s.voidedBy(ctx, f.ID, block); err != nil {
-		return fmt.Errorf("%s is void, but the repair was not found: %w", f.ID, err)
+func (s *Snapshot) copiesOf(ctx context.Context, id transfer.ID, entry protocol.Entry, block uint64) (repair transfer.Tx, copies []rewound, err error) {
+	if repair, err = s.voidedBy(ctx, id, block); err != nil {
+		return repair, nil, fmt.Errorf("%s is void, but the repair was not found: %w", id, err)
 	}
-	word := voidWord{f.ID.Lane, protocol.ChunkOf(f.ID.Number), f.Repair.Block}
+	word := voidWord{id.Lane, protocol.ChunkOf(id.Number), repair.Block}
 	candidates, known := s.rewinds[word]
 	if !known {
 		if candidates, err = s.rewoundBy(ctx, word); err != nil {
-			return fmt.Errorf("%s is void, but the deliveries before the repair were not found: %w", f.ID, err)
+			return repair, nil, fmt.Errorf("%s is void, but the deliveries before the repair were not found: %w", id, err)
 		}
 		s.rewinds[word] = candidates
 	}
 	for _, c := range candidates {
-		if c.Detail = f.Entry.Detail; c.Entry == f.Entry { // A copy may have a different deadline.
-			f.Copies = append(f.Copies, c.Copy)
+		if likeness(c.Entry) == likeness(entry) {
+			copies = append(copies, c)
 		}
 	}
-	return nil
+	return repair, copies, nil
+}
+
+// likeness is what an entry shares with its copies, which may have other deadlines and lots.
+func likeness(e protocol.Entry) protocol.Entry {
+	return protocol.Entry{Kind: e.Kind, Sender: e.RefundTo(), Recipient: e.Recipient, Amount: e.Amount}
 }
 
 // rewoundBy returns what was rewound by the repair that last wrote a word, or by that repair's earlier parts.
@@ -197,7 +202,7 @@ func (s *Snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 		}
 		for ; number <= last; number++ {
 			result := run.Results[number-run.First()]
-			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund, number, run.Block, r.Cursors[lane].Count})
+			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Filler, number, run.Block, r.Cursors[lane].Count})
 		}
 	}
 	return entries, nil

@@ -29,6 +29,8 @@ const (
 type WaitOptions struct {
 	// Final also waits for finality on the destination ledger.
 	Final bool
+	// Spendable ends the wait once each recipient has its money, even if a filler has yet to be repaid. With Final, that payment must be final.
+	Spendable bool
 	// Only, if set, leaves out the transfers that it does not match, unless it matches none.
 	Only func(transfer.Transfer) bool
 	// Progress is called with the transfers whenever something about them has changed.
@@ -143,7 +145,7 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 		return false, err
 	}
 	w.report(transfers)
-	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }) {
+	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !w.isOver(t) }) {
 		return false, nil
 	}
 	if failed := transfers[0]; failed.Stage == transfer.Failed {
@@ -151,6 +153,13 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 			reading.ErrUnconfirmed, w.tx, paidByClause(failed.PaidBy))
 	}
 	return true, nil
+}
+
+func (o WaitOptions) isOver(t transfer.Transfer) bool {
+	if o.Spendable && t.Fill != nil && (t.Fill.Final || !o.Final) {
+		return true
+	}
+	return t.Ended() && (t.Final() || !o.Final)
 }
 
 // dropped handles a transaction that has no transfer in any block. denial is nil if the transaction is in a mempool.
@@ -178,7 +187,10 @@ func (w *waiter) dropped(ctx context.Context, both reading.Views, denial error) 
 	}
 	source := both[was.Direction.Source()]
 	facts := transfer.Facts{Inclusion: transfer.Orphaned, Source: transfer.Tx{Hash: w.tx}, PaidBy: paidBy(ctx, source, was.Sender, was.Ref)}
-	reorged := describeUnqueued(facts, was.Direction)
+	reorged := w.client.describeUnqueued(facts, was.Direction)
+	if err := (&tracer{client: w.client, views: both}).addUnbackedFill(ctx, &reorged[0], was); err != nil {
+		return false, err
+	}
 	reorged[0].AsOf = both.AsOf()
 	w.report(reorged)
 	if w.droppedAt == 0 {
@@ -214,9 +226,18 @@ func paidByClause(tx common.Hash) string {
 }
 
 func (w *waiter) report(transfers []transfer.Transfer) {
-	isSame := func(a, b transfer.Transfer) bool { a.AsOf = b.AsOf; return reflect.DeepEqual(a, b) }
+	isSame := func(a, b transfer.Transfer) bool { return reflect.DeepEqual(timeless(a), timeless(b)) }
 	if w.Progress != nil && !slices.EqualFunc(transfers, w.last, isSame) {
 		w.Progress(transfers)
 	}
 	w.last = transfers
+}
+
+// timeless returns a transfer without the blocks of which it is true.
+func timeless(t transfer.Transfer) transfer.Transfer {
+	if t.AsOf = (transfer.AsOf{}); t.Onward != nil && t.Onward.Deposit != nil {
+		t.Onward = new(*t.Onward)
+		t.Onward.Deposit = new(timeless(*t.Onward.Deposit))
+	}
+	return t
 }

@@ -120,7 +120,23 @@ func (w *laneWatch) awaitFinal(side protocol.Side, tx *transfer.Tx) bool {
 }
 
 // add watches for whatever can next happen to a transfer.
-func (w *laneWatch) add(t *transfer.Transfer, ashgrove *trackedLedger, now time.Time) {
+func (w *laneWatch) add(t *transfer.Transfer, ledgers *trackedLedgers, now time.Time) {
+	ashgrove, brindle := &ledgers[protocol.Ashgrove], &ledgers[protocol.Brindle]
+	switch {
+	case t.Fill != nil:
+		w.awaitFinal(protocol.Brindle, &t.Fill.Tx)
+	case t.Offer != nil && t.Destination == nil && !t.Ended() && int64(brindle.view.Head.Time) <= t.Offer.FillBy.Unix():
+		lower(&w.sides[protocol.Brindle].height, brindle.view.Head.Number+1)
+	case t.Onward != nil && !t.Onward.ForwardBy.IsZero() && !t.Final():
+		lower(&w.sides[protocol.Ashgrove].height, ashgrove.view.Head.Number+1)
+		if t.Onward.Deposit != nil && t.Reason != transfer.ForDepth && t.Stage != transfer.Owed { // Nothing here follows the last ledger's blocks.
+			lower(&w.sides[protocol.Brindle].height, brindle.view.Head.Number+1)
+		}
+		return
+	case t.Onward != nil && t.Onward.Deposit != nil && t.Stage == transfer.Owed:
+		w.reviewAt = now.Add(ReviewAfter)
+		return
+	}
 	if t.Refund != nil { // It was queued by the deposit's delivery, which is final before the refund can end.
 		t = t.Refund
 	}

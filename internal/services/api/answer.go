@@ -100,14 +100,7 @@ func (s *server) behind() error {
 	return s.behindAt(index.Tips{s.ledgers[protocol.Ashgrove].tip(), s.ledgers[protocol.Brindle].tip()})
 }
 
-func (s *server) asOf(tips index.Tips) AsOf { return AsOf{blocksOf(tips), s.behindAt(tips) != nil} }
-
-func blocksOf(tips index.Tips) transfer.AsOf {
-	block := func(tip *index.Summary) transfer.Block {
-		return transfer.Block{Number: tip.Number, Hash: tip.Hash, Time: tip.Time}
-	}
-	return transfer.NewAsOf(block(tips[protocol.Ashgrove]), block(tips[protocol.Brindle]))
-}
+func (s *server) asOf(tips index.Tips) AsOf { return AsOf{tips.AsOf(), s.behindAt(tips) != nil} }
 
 func (r Since) least() (transfer.MinBlock, error) {
 	least, err := transfer.ParseMinBlock(r.MinBlock)
@@ -154,7 +147,7 @@ func (s *server) reach(ctx context.Context, least transfer.MinBlock, newest func
 }
 
 func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
-	if blocks := blocksOf(tips); !blocks.Reaches(least) {
+	if blocks := tips.AsOf(); !blocks.Reaches(least) {
 		return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least))
 	}
 	return nil

@@ -239,6 +239,7 @@ func (s *server) deployment(tips index.Tips) Deployment {
 			ChainID: end.ChainID, Bridge: end.Bridge, Token: end.Token, DeployedAt: end.DeployedAt, Governance: state.Contracts.Governance,
 			Endpoint: state.Contracts.Endpoint, Earlier: end.Earlier, EarlierHelpers: end.EarlierHelpers, Inbox: end.Inbox, Custodian: end.Custodian, Reader: end.Reader,
 			Sponsor: end.Sponsor, Slot: state.Contracts.Slot, Version1: end.Version1, Version1At: end.Version1At,
+			Modules: end.Modules, Rows: end.Rows, Fills: end.Fills, Forwarder: end.Forwarder,
 			Name: s.contracts.Name(side), TokenSymbol: end.TokenSymbol, Explorer: end.Explorer,
 			References: state.Contracts.References, RPC: append([]string{}, s.config.ledger(side).PublicURLs...),
 		}

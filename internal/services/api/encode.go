@@ -99,7 +99,9 @@ func (t *Transfer) appendJSON(to []byte) []byte {
 	if o = o.text("fee_wei", t.FeeWei, optional).hex("ref", t.Ref[:], optional); t.Numbered != (transfer.Numbered{}) {
 		o = append(append(o.key("numbered"), '{').text("series", t.Numbered.Series, required).number("number", t.Numbered.Number, required), '}')
 	}
-	o = o.time("deadline", t.Deadline).tx("source", &t.Source).progress("signatures", t.Signatures).tx("destination", t.Destination)
+	o = rare(rare(rare(rare(o.time("deadline", t.Deadline), "order_fee", t.OrderFee), "offer", t.Offer), "fill", t.Fill), "onward", t.Onward)
+	o = o.text("to", t.To, optional).hex("refund_to", t.RefundTo[:], optional).text("first_leg", t.FirstLeg, optional)
+	o = o.tx("source", &t.Source).progress("signatures", t.Signatures).tx("destination", t.Destination)
 	o = rare(o.text("skipped", string(t.Skipped), optional), "void", t.Void)
 	o = rare(rare(o, "debt", t.Debt), "paid_out", t.PaidOut).hex("paid_by", t.PaidBy[:], optional)
 	return append(rare(o, "refund", t.Refund), '}')

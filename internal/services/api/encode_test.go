@@ -31,6 +31,8 @@ func scramble(random *rand.Rand, value reflect.Value) {
 		value.SetString("a \"quoted\"\nwörd")
 	case kind == reflect.Bool:
 		value.SetBool(true)
+	case kind == reflect.Int:
+		value.SetInt(random.Int64())
 	default:
 		value.SetUint(random.Uint64())
 	}

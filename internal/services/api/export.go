@@ -87,7 +87,7 @@ func (s *server) export(
 			return behindError(behind)
 		}
 		for _, t := range page.Transfers {
-			_ = rows.Write(s.exportRow(t, tips))
+			_ = rows.Write(exportRow(t, tips))
 		}
 		rows.Flush()
 		return s.checkReach(tips, least)
@@ -96,7 +96,7 @@ func (s *server) export(
 		return nil, err
 	}
 	if sought != "" && len(page.Transfers) == 0 {
-		return nil, s.notFound(ctx, TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}, lacksVersion1: page.LacksVersion1}, sought)
+		return nil, s.notFound(ctx, TransferPage{AsOf: AsOf{AsOf: tips.AsOf()}, lacksVersion1: page.LacksVersion1}, sought)
 	}
 	return &huma.StreamResponse{Body: httpapi.Download("transfers.csv", csvType, s.log, func(ctx context.Context, file io.Writer) error {
 		for {
@@ -113,12 +113,27 @@ func (s *server) export(
 var exportColumns = []string{
 	"sent_at", "direction", "id", "sender", "recipient", "amount", "fee_wei", "stage", "reason", "final", "late", "ref", "series", "number",
 	"source_tx", "delivered_at", "destination_tx", "refunded_at", "refund_tx", "owed", "struck", "paid_out", "version1", "as_of_ashgrove", "as_of_brindle",
+	"route", "order_fee", "received", "received_at", "received_tx", "filler", "fill_fee", "to", "refund_to", "other_leg",
 }
 
-func (s *server) exportRow(t *index.Transfer, tips index.Tips) []string {
-	var id, ref, number, paidOut, refundedAt, refundTx string
-	if t.ID.Number != 0 {
-		id = t.ID.On(s.route).String()
+func exportRow(t *index.Transfer, tips index.Tips) []string {
+	var ref, number, paidOut, orderFee, received, filler, fillFee, refundTo string
+	otherLeg := t.FirstLeg
+	if t.OrderFee != nil {
+		orderFee = t.OrderFee.Amount.String()
+	}
+	amount, credit := t.Credit()
+	if credit != nil {
+		received = amount.String()
+	}
+	if t.Fill != nil {
+		filler, fillFee = hexutil.Encode(t.Fill.Filler[:]), t.Fill.Fee.String()
+	}
+	if t.RefundTo != (common.Address{}) {
+		refundTo = hexutil.Encode(t.RefundTo[:])
+	}
+	if t.Onward != nil && t.Onward.Deposit != nil {
+		otherLeg = t.Onward.Deposit.ID
 	}
 	if t.Ref != (common.Hash{}) {
 		ref = t.Ref.Hex()
@@ -129,23 +144,23 @@ func (s *server) exportRow(t *index.Transfer, tips index.Tips) []string {
 	if t.PaidOut != nil {
 		paidOut = t.PaidOut.String()
 	}
-	deliveredAt, destinationTx := deliveryCells(t)
-	if t.Stage == transfer.Refunded {
-		refundedAt, refundTx = deliveryCells(t.Back)
-	}
+	deliveredAt, destinationTx := txCells(t.Destination)
+	receivedAt, receivedTx := txCells(credit)
+	refundedAt, refundTx := txCells(t.RefundTx())
 	return []string{
-		timeCell(t.SentAt), string(t.Direction), id, hexutil.Encode(t.Sender[:]), hexutil.Encode(t.Recipient[:]), t.Amount.String(), weiOf(t.FeeGwei),
+		timeCell(t.Source.Time), string(t.Direction), textOf(t.ID), hexutil.Encode(t.Sender[:]), hexutil.Encode(t.Recipient[:]), t.Amount.String(), weiOf(t.FeeGwei),
 		string(t.Stage), string(t.Reason), strconv.FormatBool(t.Final()), strconv.FormatBool(t.IsLate), ref, sheet.Text(t.Numbered.Series), number,
 		t.Source.Hash.Hex(), deliveredAt, destinationTx, refundedAt, refundTx, t.Debt.Owed.String(), t.Debt.Struck.String(), paidOut,
-		strconv.FormatBool(t.IsVersion1), strconv.FormatUint(tips[0].Number, 10), strconv.FormatUint(tips[1].Number, 10),
+		strconv.FormatBool(t.Version1), strconv.FormatUint(tips[0].Number, 10), strconv.FormatUint(tips[1].Number, 10),
+		t.Route, orderFee, received, receivedAt, receivedTx, filler, fillFee, t.To, refundTo, textOf(otherLeg),
 	}
 }
 
-func deliveryCells(t *index.Transfer) (at, tx string) {
-	if t.Destination == nil {
+func txCells(tx *transfer.Tx) (at, hash string) {
+	if tx == nil {
 		return "", ""
 	}
-	return timeCell(t.DeliveredAt), t.Destination.Hash.Hex()
+	return timeCell(tx.Time), tx.Hash.Hex()
 }
 
 func timeCell(at time.Time) string {

@@ -157,8 +157,10 @@ func (s *server) encode(changes []index.Change, tips index.Tips) *bundle {
 		data := slices.Clone(scratch)
 		after := change.After[change.Side]
 		b.events[i], b.bytes = encodedEvent{after, after.Append(nil), data}, b.bytes+len(data)
-		for _, account := range slices.Compact(change.Accounts) {
-			b.byAccount[account] = append(b.byAccount[account], int32(i))
+		for n, account := range change.Accounts {
+			if !slices.Contains(change.Accounts[:n], account) {
+				b.byAccount[account] = append(b.byAccount[account], int32(i))
+			}
 		}
 	}
 	return b

@@ -72,11 +72,11 @@ func (s *server) readAhead(ctx context.Context, direction protocol.Direction, f 
 
 // delivery returns when a queued transfer should be delivered, or zero if that cannot be predicted. It counts from the
 // transfer's finality and not from now, so the estimate does not drift when a delivery is overdue.
-func (f forecast) delivery(t *index.Transfer) time.Time {
+func (f forecast) delivery(t *transfer.Transfer) time.Time {
 	if t.Reason == transfer.ForRepair || f.source.BlockTime() == 0 {
 		return time.Time{}
 	}
-	final := f.source.FinalAt(f.Source.Finality(), t.ID.Lane, t.Source.Block, t.SentAt)
+	final := f.source.FinalAt(f.Source.Finality(), t.ID.Lane, t.Source.Block, t.Source.Time)
 	at := f.after(final, t.ID.Lane, f.InFlight(t.ID.Lane), t.Reason == transfer.ForCap)
 	if f.now.Sub(at) > lateAfter {
 		return time.Time{}

@@ -30,6 +30,7 @@ type keptPage struct {
 	index.Page
 	tips       index.Tips
 	horizon    index.Horizon
+	visited    map[string]index.Tips
 	signatures map[transfer.ID]uint64
 	shown      atomic.Pointer[shownPage]
 }
@@ -66,6 +67,7 @@ func (s *server) findPage(ctx context.Context, request request, look func(*index
 		}
 		page.tips, page.horizon = snapshot.Tips, snapshot.Horizon
 		page.Page, err = look(snapshot)
+		page.visited = snapshot.Visited()
 		return err
 	})
 	if err == nil {
@@ -78,6 +80,13 @@ func (s *server) isCurrent(page *keptPage) bool {
 	for id, count := range page.signatures {
 		if s.signatures(id) != count {
 			return false
+		}
+	}
+	for name, tips := range page.visited {
+		if other := s.routes.servers[name]; other != nil {
+			if now, err := other.freshTips(); err != nil || now != tips {
+				return false
+			}
 		}
 	}
 	tips, err := s.tips()
@@ -96,7 +105,7 @@ func (s *server) show(ctx context.Context, page *keptPage) TransferPage {
 	transfers, presenter := slices.Clone(page.Transfers), s.newPresenter(page.tips)
 	hasAskedNodes := s.addReceipts(ctx, transfers, page.tips)
 	next, _ := page.Next.MarshalText()
-	answer := TransferPage{Transfers: make([]Transfer, len(transfers)), Next: string(next), AsOf: AsOf{AsOf: blocksOf(page.tips)}, tips: page.tips}
+	answer := TransferPage{Transfers: make([]Transfer, len(transfers)), Next: string(next), AsOf: AsOf{AsOf: page.tips.AsOf()}, tips: page.tips}
 	if answer.lacksVersion1 = page.LacksVersion1; page.MayLack {
 		answer.PrunedBefore = index.Clock(page.horizon.Time)
 	}

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"strconv"
-	"time"
 
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
@@ -34,15 +33,15 @@ func (p *presenter) event(c index.Change) Event {
 
 // present renders a transfer together with its expected delivery time.
 func (p *presenter) present(t *index.Transfer) Transfer {
-	shown, leg := p.render(t), cmp.Or(t.Back, t)
-	if leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready {
+	shown, leg := p.render(t), cmp.Or(t.Refund, &t.Transfer)
+	if t.Onward == nil && (leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready) {
 		source := leg.Direction.Source()
 		if p.forecasts[source] == nil {
 			p.forecasts[source] = new(p.forecast(leg.Direction, p.blocks))
 		}
 		shown.ExpectedAt = p.forecasts[source].delivery(leg)
 	}
-	if t.Back != nil {
+	if t.Refund != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt
 	}
 	return shown
@@ -50,25 +49,39 @@ func (p *presenter) present(t *index.Transfer) Transfer {
 
 func (s *server) render(t *index.Transfer) Transfer {
 	shown := Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: s.route.Name, Direction: t.Direction,
-		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
-		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
-		Source: s.renderTx(t.Direction.Source(), t.Source, t.SentAt),
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: t.Route, Direction: t.Direction,
+		ID: textOf(t.ID), Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered,
+		Deadline: t.Deadline, Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.Version1,
+		OrderFee: t.OrderFee, Offer: t.Offer, To: t.To, RefundTo: t.RefundTo, FirstLeg: textOf(t.FirstLeg),
+		Source: *s.renderTx(t.Direction.Source(), &t.Source), Destination: s.renderTx(t.Direction.Destination(), t.Destination),
 	}
-	if t.ID.Number != 0 {
-		shown.ID = t.ID.On(s.route).String()
+	if t.Refund != nil {
+		shown.Refund = new(s.render(&index.Transfer{Transfer: *t.Refund, IsLate: t.IsLate}))
 	}
-	if to := t.Destination; to != nil {
-		shown.Destination = new(s.renderTx(t.Direction.Destination(), *to, t.DeliveredAt))
+	if f := t.Fill; f != nil {
+		shown.Fill = &Fill{f.Filler, f.Fee, f.Received, *s.renderTx(protocol.Brindle, &f.Tx), f.Final, f.Outcome}
 	}
-	if t.Back != nil {
-		shown.Refund = new(s.render(t.Back))
+	if o := t.Onward; o != nil {
+		shown.Onward = &Onward{ChainID: o.ChainID, ForwardBy: o.ForwardBy, Forwarded: s.renderTx(protocol.Ashgrove, o.Forwarded), Returned: s.renderTx(protocol.Ashgrove, o.Returned)}
+		if leg := o.Deposit; leg != nil {
+			shown.Onward.Deposit, shown.Onward.AsOf = new(s.routes.servers[leg.Route].render(&index.Transfer{Transfer: *leg})), &SecondAsOf{leg.AsOf}
+		}
 	}
 	return shown
 }
 
-func (s *server) renderTx(side protocol.Side, tx transfer.Tx, at time.Time) Tx {
-	return Tx{side.String(), s.route.Ledger(side), tx.Hash, tx.Block, at, tx.Confirmations}
+func textOf(id transfer.ID) string {
+	if !id.Valid() {
+		return ""
+	}
+	return id.String()
+}
+
+func (s *server) renderTx(side protocol.Side, tx *transfer.Tx) *Tx {
+	if tx == nil {
+		return nil
+	}
+	return &Tx{side.String(), s.route.Ledger(side), tx.Hash, tx.Block, tx.Time, tx.Confirmations}
 }
 
 func weiOf(gwei *uint64) string {

@@ -140,6 +140,17 @@ func (s *server) has(ctx context.Context, tx common.Hash) (has bool, err error) 
 	return has, err
 }
 
+// visit implements index.Visit.
+func (rs *routeSet) visit(ctx context.Context, route string, look func(*index.Snapshot) error) error {
+	switch {
+	case rs.unopened[route] != nil:
+		return rs.unopened[route]
+	case rs.servers[route] == nil:
+		return index.ErrUnserved
+	}
+	return rs.servers[route].readBriefly(ctx, look)
+}
+
 // readBriefly is read for another route's sake. It gives up unless it can begin within neighbourWait.
 func (s *server) readBriefly(ctx context.Context, look func(*index.Snapshot) error) error {
 	waiting, cancel := context.WithTimeout(ctx, s.neighbourWait)

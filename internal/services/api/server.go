@@ -64,6 +64,7 @@ func (rs *routeSet) newServer(config Config, route protocol.Route, store *index.
 		blockWait: blockWait, nodeWait: nodeWait, neighbourWait: neighbourWait, limiter: newLimiter(config.Limits),
 	}
 	rs.servers[route.Name] = s
+	store.Join(rs.network, rs.visit)
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The sizes are positive.
 	s.ancestors, _ = lru.New[ancestor, ethrpc.Header](keptAncestors)
 	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)

@@ -90,7 +90,7 @@ func (s *server) sumUp(ctx context.Context, account common.Address, period trans
 	if behind := s.behindAt(tips); behind != nil {
 		return nil, edges, behindError(behind)
 	}
-	statement.AsOf = blocksOf(tips)
+	statement.AsOf = tips.AsOf()
 	return statement, edges, nil
 }
 

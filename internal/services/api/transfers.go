@@ -55,9 +55,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	default:
 		return page, false, s.notFound(ctx, page, "transfer under transaction "+tx.Hex())
 	}
-	shown := s.render(unlogged)
-	shown.Route = "" // A transaction of the home ledger may be for any.
-	return TransferPage{Transfers: []Transfer{shown}, AsOf: page.AsOf}, false, nil
+	return TransferPage{Transfers: []Transfer{s.render(unlogged)}, AsOf: page.AsOf}, false, nil
 }
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {

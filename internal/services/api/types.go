@@ -48,12 +48,12 @@ type Tx struct {
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended."`
-	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,backing,wind_down,repair" doc:"What it waits for. Absent once it has ended."`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,forwarding,refunding,minted,released,repaid,arrived,refunded,owed,voided,failed,unknown" doc:"repaid: a filler paid the recipient the amount less its fee, and has been minted the deposit. arrived: an onward burn was minted on its last ledger. reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended."`
+	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,backing,wind_down,repair,forward,return,route" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
 	IsLate      bool            `json:"late,omitempty" doc:"It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered."`
-	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
+	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent for an onward burn, if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
 	Route      string             `json:"route,omitempty" example:"cedar" doc:"Absent for a transaction that is pending or has failed, and is known only to the nodes."`
 	Direction  protocol.Direction `json:"direction" enum:"deposits,payouts"`
@@ -68,6 +68,14 @@ type Transfer struct {
 	Numbered   transfer.Numbered  `json:"numbered,omitzero" doc:"The parts of ref, if it is a numbered reference."`
 	Deadline   time.Time          `json:"deadline,omitzero" doc:"A deposit delivered after this is refunded."`
 
+	OrderFee *transfer.OrderFee `json:"order_fee,omitempty" doc:"What a signed order's owner paid, on top of the amount, for having it submitted."`
+	Offer    *transfer.Offer    `json:"offer,omitempty" doc:"Present if it is a fast deposit."`
+	Fill     *Fill              `json:"fill,omitempty" doc:"Present once a filler has paid the recipient, who keeps that whatever the stage."`
+	Onward   *Onward            `json:"onward,omitempty" doc:"Present if it is an onward burn, whose recipient is on another route's ledger."`
+	To       string             `json:"to,omitempty" example:"cedar" doc:"The last ledger of an onward burn. Absent if the network has no route to it."`
+	RefundTo common.Address     `json:"refund_to,omitzero" doc:"Who gets the dollars on Ashgrove if an onward burn or an onward deposit goes no further."`
+	FirstLeg string             `json:"first_leg,omitempty" example:"cedar/payouts/0/5" doc:"The ID of the onward burn that an onward deposit carries on. Absent if this replica cannot see one."`
+
 	Source      Tx                 `json:"source"`
 	Signatures  transfer.Progress  `json:"signatures,omitzero"`
 	Destination *Tx                `json:"destination,omitempty" doc:"The delivery, whatever its result. For a debt that has since been paid, that payment."`
@@ -78,6 +86,29 @@ type Transfer struct {
 	PaidBy      common.Hash        `json:"paid_by,omitzero" doc:"For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference."`
 	Refund      *Transfer          `json:"refund,omitempty" doc:"The way back of a deposit that was skipped."`
 }
+
+// Fill is a filler's payment to the recipient of a fast deposit.
+type Fill struct {
+	Filler   common.Address       `json:"filler"`
+	Fee      protocol.Amount      `json:"fee"`
+	Received protocol.Amount      `json:"received" doc:"What the recipient got, which is the amount less the fee."`
+	Tx       Tx                   `json:"tx"`
+	Final    bool                 `json:"final" doc:"The payment is so deep in its own ledger that no reorg is expected to undo it."`
+	Outcome  transfer.FillOutcome `json:"outcome" enum:"waiting,repaid,not_repaid,voided,unbacked" doc:"What has become of the filler's money. not_repaid: the deposit was refunded. voided: a repair voided it. unbacked: a reorg removed it."`
+}
+
+// Onward is the way of an onward burn from Ashgrove to its last ledger.
+type Onward struct {
+	ChainID   uint64      `json:"chain_id" doc:"That of the last ledger."`
+	ForwardBy time.Time   `json:"forward_by,omitzero" doc:"The last time at which it can go on. Absent unless the Forwarder has been paid."`
+	Forwarded *Tx         `json:"forwarded,omitempty" doc:"The transaction that sent it on."`
+	Returned  *Tx         `json:"returned,omitempty" doc:"The transaction in which the Forwarder paid its refund address."`
+	Deposit   *Transfer   `json:"deposit,omitempty" doc:"The second leg. Absent until it is forwarded, and while the reason is route."`
+	AsOf      *SecondAsOf `json:"as_of,omitempty" doc:"The blocks of the second route of which deposit is true."`
+}
+
+// SecondAsOf names blocks of another route than the answer's.
+type SecondAsOf struct{ transfer.AsOf }
 
 // OneTransfer is the answer for an ID.
 type OneTransfer struct {
@@ -101,15 +132,15 @@ type TransferPage struct {
 // Event is one change, in the stream or in a webhook.
 type Event struct {
 	ID          string        `json:"id" doc:"The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes."`
-	Type        string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
+	Type        string        `json:"type" enum:"sent,filled,fill_final,delivered,forwarded,final,reorged,reorg,blocks" doc:"sent: in a block of its source. filled: a filler has paid its recipient. fill_final: that payment is deep enough to act on. delivered: consumed by its destination, or its debt settled, or paid back by the Forwarder. forwarded: an onward burn has gone on, and ends in the events of its second route. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
 	Route       string        `json:"route" example:"cedar" doc:"An event's hashes concern only the events of its own route."`
 	Ledger      string        `json:"ledger" enum:"ashgrove,brindle"`
 	LedgerName  string        `json:"ledger_name" example:"cedar" doc:"That ledger's name in the network."`
 	Block       uint64        `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers."`
-	BlockHash   common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, for sent, delivered and final."`
+	BlockHash   common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, unless the type is reorged, reorg or blocks."`
 	Through     *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
 	Hashes      []common.Hash `json:"hashes,omitzero" required:"false" nullable:"false" doc:"For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void."`
-	FinalBlocks []uint64      `json:"final_blocks,omitzero" required:"false" nullable:"false" doc:"With hashes, each lane's newest final block. A final event of a later block is not voided."`
+	FinalBlocks []uint64      `json:"final_blocks,omitzero" required:"false" nullable:"false" doc:"With hashes, each lane's newest final block. A final or fill_final event of a later block is not voided."`
 	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that a final shows a debt as that block left it. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks."`
 }
 
@@ -339,6 +370,10 @@ type End struct {
 	Reader         common.Address   `json:"reader,omitzero"`
 	Sponsor        common.Address   `json:"sponsor,omitzero"`
 	Slot           common.Address   `json:"slot,omitzero"`
+	Modules        []common.Address `json:"modules,omitempty" nullable:"false" doc:"The contracts to which bridge passes some of its calls."`
+	Rows           common.Address   `json:"rows,omitzero"`
+	Fills          common.Address   `json:"fills,omitzero"`
+	Forwarder      common.Address   `json:"forwarder,omitzero"`
 	Version1       common.Address   `json:"version1_bridge,omitzero" doc:"The end of version 1 that this bridge took over."`
 	Version1At     uint64           `json:"version1_deployed_at,omitempty"`
 	Token          common.Address   `json:"token"`

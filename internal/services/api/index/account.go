@@ -32,8 +32,9 @@ func (s *Snapshot) Statement(account common.Address, asked transfer.Period) (*tr
 	if a.from < s.Horizon.Time {
 		return nil, ErrPruned
 	}
-	a.result = &transfer.Statement{Account: account, From: asked.From, To: asked.To, Final: true}
-	for _, step := range []func() error{a.prepare, a.findEnd, a.addTransfers, a.addRewound, a.addRewoundRefunds, a.addDebts, a.judge} {
+	a.result = &transfer.Statement{Account: account, Route: s.store.route.Name, From: asked.From, To: asked.To, Final: true}
+	a.result.Ashgrove.Ledger, a.result.Brindle.Ledger = s.store.route.Home, s.store.route.Name
+	for _, step := range []func() error{a.prepare, a.findEnd, a.addTransfers, a.addCredits, a.addRewound, a.addRewoundRefunds, a.addDebts, a.judge} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -51,6 +52,8 @@ type accountant struct {
 	fees    [2]tariffs
 	// end follows every transfer that touches the period.
 	end mark
+	// lastFilled is a time before which the deposits of the period's fills were made, or zero.
+	lastFilled uint64
 
 	sums   sums
 	gwei   [2]big.Int
@@ -65,9 +68,18 @@ func (a *accountant) prepare() (err error) {
 	return err
 }
 
+var selectLastFill = prepare("SELECT " + fillColumns + " FROM @fills WHERE pos < $1 AND time < $2 ORDER BY pos DESC LIMIT 1")
+
 // findEnd goes by the lanes' numbers, because a delivery can be stamped any time before its entry.
 func (a *accountant) findEnd() error {
-	a.end.time = a.to
+	_, next, err := a.Around(protocol.Brindle, a.to)
+	fills, unread := a.fills(selectLastFill, PosOf(protocol.Brindle, next.Number+1), int64(a.to))
+	if err := cmp.Or(err, unread); err != nil {
+		return err
+	} else if len(fills) > 0 {
+		a.lastFilled = fills[0].Time + maxFillLead
+	}
+	a.end.time = max(a.to, a.lastFilled)
 	for _, source := range protocol.Sides {
 		for lane, outbox := range a.Tips[source].Totals.Outbox {
 			taken, err := a.takenBefore(source.Other(), lane, a.to)
@@ -126,7 +138,8 @@ type stretch struct{ after, last mark }
 func (a *accountant) addTransfers() error {
 	unread, err := a.addTallies()
 	for i := 0; err == nil && i < len(unread); i++ {
-		err = errors.Join(a.addRuns(unread[i], From(a.account)[0], a.sums.addSent), a.addRuns(unread[i], To(a.account)[0], a.sums.addIncoming))
+		err = errors.Join(a.addRuns(unread[i], From(a.account)[0], a.sums.addSent), a.addRuns(unread[i], To(a.account)[0], a.sums.addIncoming),
+			a.addRuns(unread[i], returningTo(a.account), a.sums.addReturning))
 	}
 	for _, side := range protocol.Sides {
 		book := a.result.Book(side)
@@ -241,7 +254,7 @@ func (t *session) postedEntries(runs []posting, keep func(*entry) bool) (kept []
 	return kept, nil
 }
 
-var selectRewoundTo = prepare("SELECT tx, amount, outcome FROM @rewound WHERE recipient = $1")
+var selectRewoundTo = prepare("SELECT tx, amount, outcome FROM @rewound WHERE recipient = $1 AND NOT diverted")
 
 // addRewound adds the deliveries that no transfer claims any longer.
 func (a *accountant) addRewound() error {
@@ -300,11 +313,15 @@ func (a *accountant) addRewoundRefunds() error {
 func (a *accountant) judge() error {
 	isHeld := false
 	for _, side := range protocol.Sides {
-		_, next, err := a.Around(side, a.to)
+		end := a.to
+		if side == protocol.Ashgrove {
+			end = max(end, a.lastFilled)
+		}
+		_, next, err := a.Around(side, end)
 		if err != nil {
 			return err
 		}
-		a.result.Final = a.result.Final && next.Time >= a.to && next.Number <= a.Tips[side].finalBlock(protocol.Lanes-1)
+		a.result.Final = a.result.Final && next.Time >= end && next.Number <= a.Tips[side].finalBlock(protocol.Lanes-1)
 		for lane, cursor := range a.Tips[side.Other()].Totals.Inbox {
 			fits, err := a.isConfirmedPrefix(side, lane, cursor.Position)
 			lags, lagErr := a.mayLag(side, lane) // findEnd has shown that such lag changes no figure.

@@ -136,7 +136,7 @@ func (f *fixture) expectTrueSearches(seen map[transfer.Stage]bool) {
 				got = slices.DeleteFunc(got, func(t *Transfer) bool { return t.Stage == transfer.Reorged })
 			}
 			for _, t := range all {
-				if (q.From.IsZero() || p.has(uint64(t.SentAt.Unix()))) && (q.Direction == "" || q.Direction == t.Direction) &&
+				if (q.From.IsZero() || p.has(uint64(t.Source.Time.Unix()))) && (q.Direction == "" || q.Direction == t.Direction) &&
 					(!q.IsLate || t.IsLate) && (q.Stages == nil || slices.Contains(q.Stages, t.Stage)) {
 					want, seen[t.Stage] = append(want, t), true
 				}

@@ -54,7 +54,7 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 	if final := history.madeFinal(rule, lane, oldest.Pos.Block()); final != nil && final.wasSeenLate() && Clock(final.SeenAt).After(backlog.Since) {
 		backlog.Since, backlog.MayBeEarlier = Clock(final.SeenAt), true
 	}
-	backlog.Block, backlog.HasExpired = oldest.Pos.Block(), oldest.Kind == protocol.Deposit && oldest.Detail < s.Tips[source.Other()].Time
+	backlog.Block, backlog.HasExpired = oldest.Pos.Block(), oldest.Kind.IsDeposit() && oldest.Deadline() < s.Tips[source.Other()].Time
 	sent := cmp.Or(history.At(rule.FinalBlock(lane, tip.Number)), tip).Totals.Outbox[lane].Value
 	backlog.Value = sent - min(sent, inbox.Value)
 	return backlog, nil
@@ -81,7 +81,7 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 		return true, nil, err
 	}
 	consumed, err := s.consumed(source.Other(), lane, number)
-	if consumed == nil || consumed.Entry == sent.Entry {
+	if consumed == nil || consumed.Bare() == sent.Bare() {
 		return true, nil, err
 	}
 	return true, sent, nil
@@ -135,15 +135,21 @@ func (s *Snapshot) ValueBefore(source protocol.Side, lane int, number uint64) (_
 	if sent == nil {
 		return 0, false, err
 	}
+	value, err := s.valueBefore(sent)
+	return value, true, err
+}
+
+func (s *Snapshot) valueBefore(sent *Sent) (protocol.Amount, error) {
+	source := sent.Pos.Side()
 	value, inbox := sent.Ahead, s.Tips[source.Other()].State
 	if inbox.Epoch == 0 {
-		return value, true, nil
+		return value, nil
 	}
-	voids, err := s.waitingVoids(source, lane, inbox.Cursors[lane].Count)
+	voids, err := s.waitingVoids(source, sent.Lane, inbox.Cursors[sent.Lane].Count)
 	for _, void := range voids {
-		if void.Number >= number {
+		if void.Number >= sent.Number {
 			value += void.Amount
 		}
 	}
-	return value, true, err
+	return value, err
 }

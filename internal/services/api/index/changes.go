@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
@@ -22,6 +23,9 @@ const (
 	WasSent      ChangeKind = "sent"
 	WasDelivered ChangeKind = "delivered"
 	BecameFinal  ChangeKind = "final"
+	WasFilled    ChangeKind = "filled"
+	FillIsFinal  ChangeKind = "fill_final"
+	WasForwarded ChangeKind = "forwarded"
 	WasReorged   ChangeKind = "reorged"
 	Reorg        ChangeKind = "reorg"  // The ledger's blocks from Block on were replaced.
 	Blocks       ChangeKind = "blocks" // It only lists hashes, for a reader that has heard from other indexes too.
@@ -54,7 +58,7 @@ type Change struct {
 type phase struct {
 	kind  ChangeKind
 	lane  int  // A BecameFinal phase reads the next block that has this lane's confirmations.
-	debts bool // It is the second of two, and reads the entries whose debts the block settled.
+	debts bool // It is the second of two. It reads the payouts that a block of Ashgrove settled, or the fills of one of Brindle.
 }
 
 var phases = func() []phase {
@@ -177,6 +181,7 @@ func (r *changeReader) append(change Change) error {
 
 // add appends a change, with an ID derived from its block and the fact that caused it.
 func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfer, sent *Sent) error {
+	accounts := sent.accounts()
 	var hash common.Hash
 	if key := PosOf(r.side, block); kind != WasReorged {
 		var isKnown bool
@@ -188,7 +193,7 @@ func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfe
 		}
 	}
 	id := changeID(kind, r.side, block, hash, cause.Tx, cause.Lane, cause.Number)
-	return r.append(Change{ID: id, Kind: kind, Side: r.side, Block: block, BlockHash: hash, Transfer: t, Accounts: []common.Address{sent.Owner, sent.Recipient}})
+	return r.append(Change{ID: id, Kind: kind, Side: r.side, Block: block, BlockHash: hash, Transfer: t, Accounts: accounts[:]})
 }
 
 func (r *changeReader) enter(block uint64) {
@@ -286,9 +291,12 @@ func (r *changeReader) readPhase(p phase) (err error) {
 		}
 	}
 	after, end := max(r.point.Done, PosOf(r.side, block)), PosOf(r.side, block+1)
-	if p.kind == WasSent || p.kind == WasReorged {
+	switch {
+	case p.kind == WasSent || p.kind == WasReorged:
 		err = r.readSent(p, block, after, end)
-	} else {
+	case p.debts && r.side == protocol.Brindle:
+		err = r.readFills(p, block, after, end)
+	default:
 		err = r.readConsumed(p, block, after, end)
 	}
 	switch {
@@ -313,7 +321,8 @@ func (r *changeReader) pass(kind ChangeKind, block uint64, cause Item, t *Transf
 
 // involves reports whether an entry is of the account that is being read, if there is one.
 func (r *changeReader) involves(sent *Sent) bool {
-	return r.account == nil || *r.account == sent.Owner || *r.account == sent.Recipient
+	accounts := sent.accounts()
+	return r.account == nil || slices.Contains(accounts[:], *r.account)
 }
 
 func (r *changeReader) readSent(p phase, block uint64, after, end Pos) error {
@@ -334,6 +343,29 @@ func (r *changeReader) readSent(p phase, block uint64, after, end Pos) error {
 	return err
 }
 
+// readFills never waits for a deposit, since anyone can fill a lot that will never come. If the deposit is indexed later, its
+// WasSent shows the fill.
+func (r *changeReader) readFills(p phase, block uint64, after, end Pos) error {
+	fills, err := r.fills(selectFillsAfter, after, end, r.left)
+	payments, unread := r.paymentsOf(fills, after, r.left)
+	kind := WasFilled
+	if p.kind == BecameFinal {
+		kind = FillIsFinal
+	}
+	for i := 0; err == nil && i < len(payments); i++ {
+		var t *Transfer
+		var sent *Sent
+		if d := payments[i].deposit; d != nil && r.involves(&d.Sent) && (kind == WasFilled || d.Lane == p.lane) {
+			t, err = r.filledBy(payments[i])
+			sent = &d.Sent
+		}
+		if err == nil { // A reorg of Ashgrove can renumber the deposit, and must not rename the change.
+			err = r.pass(kind, block, Item{Place: payments[i].Place, Number: uint64(payments[i].Pos)}, t, sent)
+		}
+	}
+	return cmp.Or(err, unread)
+}
+
 // consumedIn returns the next deliveries that a phase has to consider.
 func (r *changeReader) consumedIn(p phase, block uint64, after, end Pos) (rows []taken, _ error) {
 	if p.debts {
@@ -343,20 +375,21 @@ func (r *changeReader) consumedIn(p phase, block uint64, after, end Pos) (rows [
 		}
 		return r.settledPayouts(selectSettled, PosOf(r.side, block), end, r.point.Done, r.left, p.lane, lastLane)
 	}
-	confirmed := r.finalBlock(protocol.Brindle, protocol.Lanes-1, r.Tips[protocol.Brindle].Number)
+	source := r.side.Other()
+	confirmed := r.finalBlock(source, protocol.Lanes-1, r.Tips[source].Number)
 	for {
 		entries, err := r.entriesAfter(consumedTable, after, end, r.left, func(e *entry) bool {
 			hasEnded := e.Lane == p.lane && !e.outcome.Skipped() // A skipped deposit ends with its refund.
-			return (p.kind != BecameFinal || hasEnded) && (e.Kind == protocol.Burn || r.involves(&e.Sent))
+			return (p.kind != BecameFinal || hasEnded) && (e.Kind.IsOnward() || e.RefundTo() == common.Address{} || r.involves(&e.Sent))
 		})
 		for i := 0; err == nil && i < len(entries) && len(rows) < r.left; i++ {
-			// Only Brindle knows a burn's owner, so a burn is passed over only if it is confirmed there as another's.
-			var burn *Sent
+			// Where only the source knows the owner, an entry is passed over only if it is confirmed there as another's.
+			var sent *Sent
 			e := entries[i]
 			if after = e.Pos; !r.involves(&e.Sent) {
-				burn, err = r.sent(protocol.Brindle, e.Lane, e.Number)
+				sent, err = r.sent(source, e.Lane, e.Number)
 			}
-			if burn == nil || burn.Owner == *r.account || burn.Pos.Block() > confirmed {
+			if sent == nil || sent.Owner == *r.account || sent.Pos.Block() > confirmed {
 				rows = append(rows, taken{e.consumed(), r.Snapshot})
 			}
 		}
@@ -381,12 +414,18 @@ func (r *changeReader) readConsumed(p phase, block uint64, after, end Pos) error
 			r.left = 0
 			return err
 		}
-		if err := r.pass(p.kind, block, consumed.Item, t, sent); err != nil {
+		kind := p.kind
+		if p.debts && t != nil && isForwarded(t) {
+			kind = WasForwarded
+		}
+		if err := r.pass(kind, block, consumed.Item, t, sent); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func isForwarded(t *Transfer) bool { return t.Onward != nil && t.Onward.Forwarded != nil }
 
 // subject returns the transfer to announce for something that an inbox consumed, or nil if there is none. A change that is
 // passed over never comes again, so it reports that the matter is undecided while more blocks could change the answer.
@@ -399,7 +438,21 @@ func (r *changeReader) subject(p phase, block uint64, consumed taken, sent *Sent
 	if !s.isConfirmed(sent) {
 		return nil, false, nil
 	}
-	if !r.involves(sent) || (p.debts && consumed.Pos.Block() == block) { // Its delivery has a change with the same ID.
+	if !r.involves(sent) {
+		return nil, true, nil
+	}
+	// An onward burn that goes on ends in its second route's changes. These never depend on another route's blocks.
+	if consumed.ForwardBy != 0 && (p.debts || p.kind == BecameFinal) {
+		passage, err := s.passageOf(consumed.Pos)
+		if passage == nil || !p.debts || (passage.kind == wasForwarded && p.kind == BecameFinal) {
+			return nil, true, err
+		}
+		if t, err = s.ownerOf(sent, consumed.Consumed); t == nil || (p.kind == BecameFinal && !t.Final()) { // A repair has undone the delivery.
+			return nil, true, err
+		}
+		return t, true, nil
+	}
+	if p.debts && consumed.Pos.Block() == block { // Its delivery has a change with the same ID.
 		return nil, true, nil
 	}
 	// SECURITY: each end of a debt has a change of its own, and a reader must not be told twice that it was paid.
@@ -450,7 +503,7 @@ func (s *Snapshot) ownerBefore(key Pos, sent *Sent, consumed Consumed) (*Transfe
 }
 
 func (s *Snapshot) ownerOf(sent *Sent, consumed Consumed) (*Transfer, error) {
-	if sent.Entry != consumed.Entry {
+	if sent.Bare() != consumed.Bare() {
 		return nil, nil
 	}
 	if deposit, err := s.refundedBy(*sent); deposit != nil || err != nil {
@@ -465,7 +518,7 @@ func (s *Snapshot) refundedBy(sent Sent) (*Transfer, error) {
 		return nil, nil
 	}
 	deposit, err := s.byID(transfer.ID{Direction: protocol.Deposits, Lane: sent.Lane, Number: sent.Detail})
-	if deposit == nil || deposit.Back == nil || deposit.Back.ID.Number != sent.Number {
+	if deposit == nil || deposit.Refund == nil || deposit.Refund.ID.Number != sent.Number {
 		return nil, err
 	}
 	return deposit, err

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -20,30 +21,26 @@ var ErrBadLogs = errors.New("the node's logs do not add up to the contract's own
 
 // collector turns one ledger's events into facts, and keeps the totals that they add up to.
 type collector struct {
-	side   protocol.Side
-	bridge bridge.Bridge
-	totals bridge.Totals
-	facts  Facts
-	at     Place // of the last fact
-	// table is the last Recipients log, if any. The rest of its delivery may come with the next logs.
-	table        []types.Log
+	side         protocol.Side
+	bridge       bridge.Bridge
+	totals       bridge.Totals
+	facts        Facts
+	at           Place // of the last fact
 	handedOverAt uint64
 	// unfinished has the summaries whose blocks may have more logs.
 	unfinished History
 }
 
-// add takes the next logs, whose BlockTimestamp is set, and returns their facts.
+// add takes the logs of the next transactions, whose BlockTimestamp is set, and returns their facts.
 func (c *collector) add(logs []types.Log) (Facts, error) {
 	c.facts = Facts{Blocks: map[uint64]transfer.Block{}}
-	own := slices.Clone(c.table)
+	own := make([]types.Log, 0, len(logs))
 	for _, log := range logs {
 		if log.Address == c.bridge.Version1 && hasTopic(log, version1.HandedOverTopic) {
 			c.handedOverAt, c.facts.Blocks[log.BlockNumber] = log.BlockNumber, blockOf(&log)
 			continue
 		}
-		if own = append(own, log); hasTopic(log, bridge.RecipientsTopic) {
-			c.table = []types.Log{log}
-		}
+		own = append(own, log)
 	}
 	events, err := c.bridge.Decode(own)
 	if err != nil {
@@ -100,15 +97,21 @@ func (c *collector) addFacts(event bridge.Event) {
 	switch e := event.Value.(type) {
 	case bridge.Queued:
 		item := Item{c.next(), e.Lane, e.Number(), e.Entry}
-		c.facts.Sent = append(c.facts.Sent, Sent{item, cmp.Or(e.Sender, e.Owner), fingerprint(e.Before.Hash), c.totals.Outbox[e.Lane].Value, e.Ref})
+		c.facts.Sent = append(c.facts.Sent, Sent{
+			Item: item, Owner: cmp.Or(e.Owner, e.RefundTo()), Previous: fingerprint(e.Before.Hash), Ahead: c.totals.Outbox[e.Lane].Value, Ref: e.Ref, Offer: e.Offer,
+		})
 	case bridge.Delivery:
 		for i, result := range e.Results {
-			item := Item{c.next(), e.Lane, e.First() + uint64(i), e.Entries[i]}
-			c.facts.Consumed = append(c.facts.Consumed, Consumed{Item: item, Outcome: result.Outcome, Refund: result.Refund})
-			if result.Outcome == protocol.Parked {
-				c.facts.Parked = append(c.facts.Parked, Parked{item, result.Position})
-			}
+			c.addConsumed(Item{c.next(), e.Lane, e.First() + uint64(i), e.Entries[i]}, result)
 		}
+	case bridge.Filled:
+		c.facts.Fills = append(c.facts.Fills, Fill{c.take(countBits(e.Paid)), e})
+	case bridge.Forwarded:
+		c.facts.Passages = append(c.facts.Passages, Passage{c.take(countBits(e.Transfers)), wasForwarded, e.ID, e.Transfers})
+	case bridge.Returned:
+		c.facts.Passages = append(c.facts.Passages, Passage{c.take(countBits(e.Transfers)), wasReturned, e.ID, e.Transfers})
+	case bridge.FeesPaid:
+		c.addOrderFees(e)
 	case bridge.Debt:
 		if e.Kind != bridge.DebtParked {
 			c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e})
@@ -127,7 +130,45 @@ func (c *collector) addFacts(event bridge.Event) {
 	}
 }
 
-func (c *collector) next() Place {
-	c.at.Pos++
+func (c *collector) addConsumed(item Item, result bridge.Result) {
+	consumed := Consumed{Item: item, Outcome: result.Outcome, Refund: result.Refund, Takers: Takers{Filler: result.Filler}}
+	switch {
+	case result.Outcome == protocol.Parked:
+		item.Recipient = gather.Payee(item.Entry)
+		c.facts.Parked = append(c.facts.Parked, Parked{item, result.Position})
+	case result.Outcome != protocol.Credited:
+	case result.Filler != common.Address{}:
+		c.facts.credit(item.Place, result.Filler, repaidCredit, item.Amount)
+	case result.NotForwarded:
+		c.facts.credit(item.Place, item.RefundTo(), returnedCredit, (&Summary{Totals: c.totals}).ShareOf(item.Amount))
+	case result.Parcel != nil:
+		if consumed.ForwardBy = result.Parcel.ForwardBy; item.Number == result.Parcel.First {
+			c.facts.Parcels = append(c.facts.Parcels, Parcel{item.Pos, *result.Parcel})
+		}
+	}
+	c.facts.Consumed = append(c.facts.Consumed, consumed)
+}
+
+// addOrderFees gives fees to their orders, which their call has just queued.
+func (c *collector) addOrderFees(paid bridge.FeesPaid) {
+	at, fees := c.next(), make(map[usedRef]protocol.Amount, len(paid.Fees))
+	for _, fee := range paid.Fees {
+		fees[usedRef{fee.Owner, fee.Ref}] = fee.Amount
+		c.facts.credit(at, paid.Collector, feesCredit, fee.Amount)
+	}
+	for i := len(c.facts.Sent) - 1; i >= 0 && c.facts.Sent[i].Tx == at.Tx && len(fees) > 0; i-- {
+		order := &c.facts.Sent[i]
+		if fee, isPaid := fees[usedRef{order.Owner, order.Ref}]; isPaid {
+			order.Fee = transfer.OrderFee{Amount: fee, Recipient: paid.Collector}
+			delete(fees, usedRef{order.Owner, order.Ref})
+		}
+	}
+}
+
+func (c *collector) next() Place { return c.take(1) }
+
+// take returns the last of so many keys.
+func (c *collector) take(keys int) Place {
+	c.at.Pos += Pos(keys)
 	return c.at
 }

@@ -73,7 +73,7 @@ func (t *session) keepOrphans(after Pos) error {
 	}
 }
 
-var insertRewound = prepareInsertion("@rewound", "repair, tx, kind, sender, recipient, amount, outcome, lane, refund", "")
+var insertRewound = prepareInsertion("@rewound", "repair, tx, kind, sender, recipient, amount, outcome, lane, refund, diverted", "")
 
 // keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void.
 func (t *session) keepRewound(rewind Rewind) error {
@@ -85,7 +85,8 @@ func (t *session) keepRewound(rewind Rewind) error {
 		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.outcome == protocol.Voided })
 		err = errors.Join(err, insertAll(t, insertRewound, entries, func(row **entry) []any {
 			e := *row
-			return []any{rewind.Pos, e.Tx[:], int64(e.Kind), e.Sender[:], e.Recipient[:], int64(e.Amount), int64(e.outcome), e.Lane, int64(e.refund)}
+			isDiverted := e.Kind == protocol.OnwardBurn || e.takers.Filler != common.Address{}
+			return []any{rewind.Pos, e.Tx[:], int64(e.Kind), e.RefundTo().Bytes(), e.Recipient[:], int64(e.Amount), int64(e.outcome), e.Lane, int64(e.refund), isDiverted}
 		}))
 		if err != nil {
 			return err
@@ -105,6 +106,9 @@ var undo = []statement{
 	prepare("DELETE FROM @rewound WHERE repair >= $1 AND repair < $2"),
 	prepare("DELETE FROM @tariffs WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM @owing WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @fills WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @parcels WHERE pos >= $1 AND pos < $2"),
+	deleteCredits,
 	deleteSheets[protocol.Ashgrove], deleteSheets[protocol.Brindle],
 	deleteBlocks,
 	prepare("UPDATE @forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
@@ -225,11 +229,15 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 		t.addEntries(sentTable, len(facts.Sent), func(i int) entry { return entry{Sent: facts.Sent[i]} }),
 		t.addEntries(consumedTable, len(facts.Consumed), func(i int) entry {
 			c := &facts.Consumed[i]
-			return entry{Sent: Sent{Item: c.Item, Owner: c.Sender}, outcome: c.Outcome, refund: c.Refund}
+			return entry{Sent: Sent{Item: c.Item, Owner: c.RefundTo()}, outcome: c.Outcome, refund: c.Refund, takers: c.Takers}
 		}),
 		insertAll(t, insertParked, facts.Parked, (*Parked).values),
 		t.noteParked(facts.Parked),
 		insertAll(t, insertRatio, facts.Ratios, (*Ratio).values),
+		insertAll(t, insertFill, facts.Fills, (*Fill).values),
+		insertAll(t, insertParcel, facts.Parcels, (*Parcel).values),
+		t.addPassages(facts.Passages),
+		insertAll(t, insertCredit, facts.Credits, (*Credit).values),
 	)
 	if err != nil {
 		return err

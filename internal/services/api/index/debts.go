@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
 // A parked payout is a range of its creditor's line, and each payment, strike and restoration names a range. A settlement is
@@ -67,47 +67,27 @@ func (s *Snapshot) settlementsOf(payout, before Pos) ([]settlement, error) {
 	}, payout, before)
 }
 
-// addFate gathers the facts about a parked payout.
-func (s *Snapshot) addFate(f *transfer.Facts, t *Transfer, payout Consumed) (err error) {
+// settlementsTo returns what has been done to a parked payout.
+func (s *Snapshot) settlementsTo(payout Consumed) (all []gather.Settlement, isUnknown bool, err error) {
 	var settlements []settlement
 	if before := cmp.Or(s.debtsBefore, endOf(protocol.Ashgrove)); s.isVersion1 {
-		settlements, t.isUnknown, err = s.version1Settlements(payout, before)
+		settlements, isUnknown, err = s.version1Settlements(payout, before)
 	} else {
 		settlements, err = s.settlementsOf(payout.Pos, before)
 	}
-	d := f.Delivery
-	for i := 0; err == nil && i < len(settlements); i++ {
-		one := settlements[i]
-		tx := one.by.txAt(one.Place, payout.Lane)
-		d.IsFateRecent = !tx.Confirmations.Reached()
-		switch one.kind {
-		case bridge.DebtPaid:
-			if d.Fate.Paid += one.amount; d.Fate.Paid == payout.Amount {
-				d.DebtPayment, t.DeliveredAt = &tx, Clock(one.Time)
-			}
-			d.PaidOut, err = s.paidOut(d.PaidOut, d.Fate.Paid-one.amount, one.amount, one.Pos)
-		case bridge.DebtStruck:
-			d.Fate.Struck, f.Repair = d.Fate.Struck+one.amount, one.by.txAt(one.Place, protocol.Lanes-1)
-		default:
-			d.Fate.Struck -= one.amount
-		}
+	for _, one := range settlements {
+		ratio, unread := s.ratioAt(one.Pos)
+		all = append(all, gather.Settlement{
+			Kind: one.kind, Amount: one.amount, Tx: one.by.txAt(one.Place, payout.Lane), Deep: one.by.txAt(one.Place, protocol.Lanes-1), Ratio: ratio,
+		})
+		err = cmp.Or(err, unread)
 	}
-	if !s.isVersion1 { // Any part of an old creditor's sum may have been paid.
-		d.Fate.Owed = payout.Amount - d.Fate.Paid - d.Fate.Struck
-	}
-	return err
+	return all, isUnknown, err
 }
 
-// paidOut adds a payment to what has been sent for a payout. That is nil as long as all was sent at its face value, paid.
-func (s *Snapshot) paidOut(sent *protocol.Amount, paid, payment protocol.Amount, at Pos) (*protocol.Amount, error) {
+func (s *Snapshot) ratioAt(at Pos) (bridge.Ratio, error) {
 	shares, err := cmp.Or(s.heir, s).allRatios()
-	if len(shares) == 0 || shares[0].Pos >= at {
-		return nil, err
-	}
-	if sent != nil {
-		paid = *sent
-	}
-	return new(paid + payment - shares.loss(payment, at)), nil
+	return shares.at(at), err
 }
 
 // ratios are all that the Escrow has paid at, in order.
@@ -123,19 +103,26 @@ func (s *Snapshot) allRatios() (_ ratios, err error) {
 	return s.ratios, err
 }
 
-// loss returns what was kept back from a payment at a key.
-func (all ratios) loss(claim protocol.Amount, at Pos) protocol.Amount {
+// at returns the one at which a payment at a key was made.
+func (all ratios) at(pos Pos) bridge.Ratio {
 	for _, r := range slices.Backward(all) {
-		if r.Pos < at && at.Side() == protocol.Ashgrove {
-			return claim - shareOf(claim, r.Assets, r.Claims)
+		if r.Pos < pos && pos.Side() == protocol.Ashgrove {
+			return r.ofEscrow()
 		}
 	}
-	return 0
+	return bridge.Ratio{}
 }
 
-func shareOf(claim, assets, claims protocol.Amount) protocol.Amount {
-	number := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
-	return amountOf(bridge.Ratio{Assets: number(assets), Claims: number(claims)}.Of(number(claim)))
+// loss returns what was kept back from a payment at a key.
+func (all ratios) loss(claim protocol.Amount, at Pos) protocol.Amount {
+	return claim - gather.ShareOf(all.at(at), claim)
+}
+
+func (r Ratio) ofEscrow() bridge.Ratio {
+	if r.Claims == 0 {
+		return bridge.Ratio{}
+	}
+	return bridge.Ratio{Assets: new(big.Int).SetUint64(uint64(r.Assets)), Claims: new(big.Int).SetUint64(uint64(r.Claims))}
 }
 
 // settledPayouts runs a query for the keys of payouts, each with whether it is version 1's.

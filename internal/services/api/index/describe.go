@@ -2,31 +2,28 @@ package index
 
 import (
 	"database/sql"
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// Transfer is the description of a transfer, together with the times of its transactions.
+// Transfer is the description of a transfer, with what only the index knows.
 type Transfer struct {
 	transfer.Transfer
-	SentAt, DeliveredAt time.Time
-	// Back is Refund, with its times.
-	Back *Transfer
-	// IsVersion1 marks a transfer of the bridge that was taken over. This bridge gives its ID to another.
-	IsVersion1 bool
 	// FeeGwei is nil for a refund, and if the index does not know the fee.
 	FeeGwei *uint64
 	// IsLate means that it, or its refund, has been final for over LateAfter and is not delivered.
 	IsLate bool
 
-	facts     transfer.Facts
-	isUnknown bool // what became of its debt
+	// unqueued has the facts of a transaction that is in no outbox.
+	unqueued *transfer.Facts
+	// isPruned means that it has ended, and that its second route no longer has how.
+	isPruned bool
 }
 
 // Final reports that the transfer has ended, so deep that no reorg is expected to undo that.
@@ -41,18 +38,20 @@ func (t *Transfer) Explain(deployment protocol.Deployment) string {
 	return t.Transfer.Explain(deployment)
 }
 
-// Describe returns the transfer that has those facts.
+// Describe returns the transfer of a transaction that is in no outbox.
 func Describe(facts transfer.Facts) *Transfer {
-	return &Transfer{Transfer: transfer.Describe(facts), facts: facts}
+	return &Transfer{Transfer: transfer.Describe(facts), unqueued: &facts}
 }
 
 // FailedIn adds the fact that a transaction, which is in no outbox, is in a block up to tip. A reorg could still make it a
 // transfer of any lane, so it needs the last lane's confirmations.
 func (t *Transfer) FailedIn(block uint64, tip *Summary) *Transfer {
-	facts := t.facts
+	facts := *t.unqueued
 	facts.Inclusion = transfer.Reverted
 	facts.Source = tip.txIn(block, facts.Source.Hash, protocol.Lanes-1)
-	return Describe(facts)
+	failed := Describe(facts)
+	failed.Route, failed.To = t.Route, t.To
+	return failed
 }
 
 var (
@@ -61,94 +60,98 @@ var (
 
 	selectLastDelivery = prepareBoth(
 		"SELECT delivered FROM @voids WHERE pos = $2 AND delivered > $1", "SELECT pos FROM @consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
-	selectRewound = prepare(`SELECT DISTINCT tx, outcome FROM @rewound
-		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )
 
 // describe joins an outbox's entry with what the other ledger has done about it. The error is ErrMayLag if that is in doubt.
-func (s *Snapshot) describe(row found) (*Transfer, error) {
-	t, err := s.gather(row)
-	if err == nil && s.isVersion1 {
-		s.doubt(t)
-	}
-	return t, err
-}
-
-func (s *Snapshot) gather(row found) (t *Transfer, err error) {
+func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	source := row.Pos.Side()
-	t = new(Transfer)
-	f := transfer.Facts{ID: transfer.ID{Direction: source.Outbound(), Lane: row.Lane, Number: row.Number}, Entry: row.Entry, Owner: row.Owner, Ref: row.Ref}
+	r := &records{Snapshot: s, entry: row.Sent, inbox: source.Other()}
+	sent := gather.Sent{
+		Entry: row.Entry, Lane: row.Lane, Number: row.Number, Tx: s.txAt(row.Place, row.Lane), Owner: row.Owner, Ref: row.Ref, Offer: row.Offer, Fee: row.Fee,
+	}
 	if row.orphaned {
-		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
-		if row.Ref != (common.Hash{}) {
-			f.PaidBy, err = s.payerOf(*row.Sent)
-		}
-		return Describe(f), err
-	}
-	if f.Diverged, err = s.hasDiverged(source, row.Lane); err != nil {
-		return nil, err
-	}
-	inbox := s.Tips[source.Other()]
-	f.Threshold, f.Paused, f.WindingDown = uint64(inbox.State.Threshold), inbox.State.Paused, inbox.State.WindingDown
-	f.Source, t.SentAt = s.txAt(row.Place, row.Lane), Clock(row.Time)
-
-	var consumed *Consumed
-	if !s.isRewound(source.Other(), row.Lane, row.Number) {
-		if consumed, err = s.consumed(source.Other(), row.Lane, row.Number); err != nil {
-			return nil, err
-		}
-	}
-	if consumed != nil {
-		err = s.addDelivery(&f, t, *consumed)
+		t, err = r.describeOrphan(&sent)
 	} else {
-		err = s.addWait(&f, *row.Sent)
+		t, err = r.describeQueued(&sent)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if t.Transfer, t.facts = transfer.Describe(f), f; t.Refund == nil {
-		t.Back = nil // A held deposit's may be its twin's.
-		t.IsLate = !s.isVersion1 && !t.Ended() && s.isLate(row.Sent)
-	} else {
-		t.IsLate = t.Back.IsLate
+	if s.isVersion1 {
+		s.doubt(t, r.isUnknown)
 	}
-	if t.Stage == transfer.Held && !f.Confirmed() {
-		if err := s.checkLag(source, row.Lane); err != nil {
-			return nil, err
-		}
+	return t, nil
+}
+
+func (r *records) describeQueued(sent *gather.Sent) (_ *Transfer, err error) {
+	t, source := new(Transfer), r.inbox.Other()
+	if t.Transfer, err = gather.Describe(r.ctx, r.way(source), sent, r); err != nil {
+		return nil, err
 	}
-	t.FeeGwei, err = s.feeOf(row.Sent)
+	if t.IsLate, t.isPruned = r.isRefundLate && t.Refund != nil, r.isLegPruned; !r.isVersion1 && !t.Ended() && t.Destination == nil {
+		t.IsLate = r.isLate(r.entry)
+	}
+	if t.Stage == transfer.Held && !sent.Tx.Confirmations.Reached() {
+		err = r.checkLag(source, sent.Lane)
+	}
+	if err == nil && sent.Kind == protocol.OnwardDeposit {
+		t.FirstLeg, err = r.firstLegOf(r.entry)
+	}
+	if err == nil {
+		t.FeeGwei, err = r.feeOf(r.entry)
+	}
 	return t, err
 }
 
-// payerOf returns the transaction that paid an orphan's reference in its place, or zero.
-func (s *Snapshot) payerOf(orphan Sent) (common.Hash, error) {
-	list, first := LabelledBy(orphan.Ref, orphan.Owner)[0], Place{Pos: math.MaxInt64}
+func (r *records) describeOrphan(sent *gather.Sent) (*Transfer, error) {
+	way := r.way(r.inbox.Other())
+	f := sent.Facts(way.Direction)
+	f.Inclusion, f.Source = transfer.Orphaned, transfer.Tx{Hash: sent.Tx.Hash}
+	var payer Sent
+	var err error
+	if sent.Ref != (common.Hash{}) {
+		payer, err = r.payerOf(*r.entry)
+	}
+	lot, isFast := sent.Lot()
+	if again, _ := payer.Lot(); err == nil && isFast && again.ID != lot.ID { // Otherwise the fill is that deposit's.
+		f.Fill, err = r.Fill(r.ctx)
+	}
+	f.PaidBy = payer.Tx
+	return &Transfer{Transfer: way.Describe(&f), unqueued: &f}, err
+}
+
+// payerOf returns the entry that paid an orphan's reference in its place, or zero.
+func (s *Snapshot) payerOf(orphan Sent) (first Sent, _ error) {
+	list := LabelledBy(orphan.Ref, orphan.Owner)[0]
 	note := func(entries []*entry) {
 		for _, e := range entries {
-			if e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
-				first = e.Place
+			if e.Pos.Side() == orphan.Pos.Side() && (first.Pos == 0 || e.Pos < first.Pos) {
+				first = e.Sent
 			}
 		}
 	}
 	if s.isVersion1 {
 		entries, err := s.entries(list.version1[sentTable], list.selects, append([]any{int64(math.MaxInt64), 0, math.MaxInt32}, list.args...)...)
 		note(entries)
-		return first.Tx, err
+		return first, err
 	}
 	err := s.search(list.key, maxTime, math.MaxInt64, func(p posting) (bool, error) {
 		entries, err := s.entries(selectSentRun, list.selects, int64(p.pos), int64(p.time))
 		note(entries)
 		return true, err
 	})
-	return first.Tx, err
+	return first, err
 }
 
 // Clock converts a ledger's time.
 func Clock(unix uint64) time.Time { return time.Unix(int64(unix), 0).UTC() }
 
 func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
-	return s.head(place.Pos.Side()).txIn(place.Pos.Block(), place.Tx, lane)
+	tx := s.head(place.Pos.Side()).txIn(place.Pos.Block(), place.Tx, lane)
+	if place.Time != 0 {
+		tx.Time = Clock(place.Time)
+	}
+	return tx
 }
 
 // txIn counts the confirmations of a transaction in an ancestor. One that has had all of them keeps them.
@@ -158,48 +161,6 @@ func (m *Summary) txIn(block uint64, hash common.Hash, lane int) transfer.Tx {
 		tx.Confirmations.Have = tx.Confirmations.Need
 	}
 	return tx
-}
-
-// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt and t.Back.
-func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed) (err error) {
-	f.Delivery = &transfer.Delivery{Entry: consumed.Entry, Tx: s.txAt(consumed.Place, consumed.Lane), Outcome: consumed.Outcome}
-	if consumed.Entry != f.Entry {
-		return nil
-	}
-	t.DeliveredAt = Clock(consumed.Time)
-	switch {
-	case consumed.Outcome == protocol.Voided:
-		return s.addCopies(f, consumed.Pos)
-	case consumed.Outcome == protocol.Parked:
-		return s.addFate(f, t, consumed)
-	case consumed.Kind != protocol.Deposit:
-		f.Delivery.PaidOut, err = s.paidOut(nil, 0, consumed.Amount, consumed.Pos)
-	case consumed.Outcome.Skipped():
-		if t.Back, err = s.byID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
-			return err
-		}
-		if t.Back == nil {
-			return fmt.Errorf("the index lacks the refund of %s; rebuild it as docs/api.md says", f.ID)
-		}
-		f.Delivery.Refund = new(t.Back.Transfer)
-	}
-	return err
-}
-
-// addCopies finds the repair that voided an entry before the given key, and the deliveries that carried the entry out. It looks among
-// those that the repair rewound.
-func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) error {
-	lastDelivery, repair, err := s.voidedBy(f.ID.Lane, f.ID.Number, before)
-	if f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1); lastDelivery != 0 {
-		f.Copies, err = selectAll(s.session, selectRewound, scanCopy,
-			f.Entry.Recipient[:], f.Entry.Sender[:], int64(f.Entry.Amount), int64(f.Entry.Kind), lastDelivery, repair)
-	}
-	return err
-}
-
-func scanCopy(rows *sql.Rows) (c transfer.Copy, err error) {
-	err = rows.Scan(&c.Tx, &c.Outcome)
-	return c, err
 }
 
 // voidedBy finds the repair that voided a number before the given key, and the last delivery before that repair. Either is zero if
@@ -219,60 +180,6 @@ func (t *session) voidedBy(lane int, number uint64, before Pos) (lastDelivery, r
 	}
 	_, err = t.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery)
 	return lastDelivery, repair, err
-}
-
-// addWait gathers the facts about an entry that the inbox has not reached.
-func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
-	destination := sent.Pos.Side().Other()
-	f.MarkedVoid, err = s.isVoid(destination, sent.Lane, sent.Number)
-	switch {
-	case err != nil:
-	case f.MarkedVoid:
-		err = s.addCopies(f, endOf(destination))
-	case f.Confirmed() && !f.Diverged:
-		f.Signatures = s.Signatures(f.ID)
-		if f.Signed() {
-			f.Obstacle, err = s.obstacle(sent)
-		}
-	}
-	return err
-}
-
-// obstacle returns what blocks the delivery of a signed entry in a lane that fits, if anything does.
-func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
-	source := sent.Pos.Side()
-	tip := s.Tips[source.Other()]
-	inbox := tip.State
-	cursor, front := inbox.Cursors[sent.Lane], &s.fronts[source][sent.Lane]
-	if *front == nil {
-		if *front, err = s.sent(source, sent.Lane, cursor.Count+1); err != nil {
-			return "", err
-		}
-	}
-	if *front == nil {
-		return "", fmt.Errorf("the index lacks entry %d of lane %d of %s; rebuild it as docs/api.md says", cursor.Count+1, sent.Lane, source)
-	}
-
-	needed := sent.Ahead + sent.Amount - (*front).Ahead
-	// Deadlines are nearly in order, so the first and the last stand for all.
-	hasExpired := sent.Kind == protocol.Deposit && max(sent.Detail, (*front).Detail) < tip.Time
-	blocker := func() transfer.Reason {
-		room, lack := tip.RoomFor(source.Other(), sent.Lane, needed, hasExpired)
-		if lack == "" && needed > room {
-			return transfer.ForCap
-		}
-		return lack
-	}
-	if blocker() == "" || inbox.Epoch == 0 {
-		return blocker(), nil
-	}
-	voids, err := s.waitingVoids(source, sent.Lane, cursor.Count)
-	for _, void := range voids {
-		if void.Number < sent.Number {
-			needed -= void.Amount // A void entry takes no room.
-		}
-	}
-	return blocker(), err
 }
 
 // waitingVoids returns the void entries after a lane's cursor. Its cost depends on the repair, and not on the backlog.

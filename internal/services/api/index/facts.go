@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -52,11 +53,21 @@ type Item struct {
 // Sent is an entry that an outbox queued.
 type Sent struct {
 	Item
-	Owner    common.Address // the entry's Sender, or whose tokens a burn took
+	Owner    common.Address // whose tokens moved, or the recipient that a refund's deposit skipped
 	Previous int64          // the fingerprint of the lane before it
 	// Ahead is the value of all earlier entries of the lane, so the value between two entries takes no scan to find.
 	Ahead protocol.Amount
 	Ref   common.Hash
+	Offer protocol.Offer
+	Fee   transfer.OrderFee
+}
+
+// accounts are those whose transfer it is. Some may be repeated.
+func (s *Sent) accounts() [3]common.Address {
+	if s.Kind.IsOnward() {
+		return [...]common.Address{s.Owner, s.Recipient, s.RefundTo()}
+	}
+	return [...]common.Address{s.Owner, s.Recipient, s.Recipient}
 }
 
 // fingerprint shortens a running hash. It is enough to detect that an inbox has diverged from its source.
@@ -67,9 +78,16 @@ type Consumed struct {
 	Item
 	Outcome protocol.Outcome
 	Refund  uint64 // the refund's number, if it was refused or had expired
+	Takers
 }
 
-// Parked is a consumed entry that became a debt, with its position in its recipient's line.
+// Takers say who got an entry in place of its recipient.
+type Takers struct {
+	Filler    common.Address // whose fill the delivery took
+	ForwardBy uint64         // set if an onward burn was paid to the Forwarder
+}
+
+// Parked is a consumed entry that became a debt, with its position in its creditor's line. Its Recipient is that creditor.
 type Parked struct {
 	Item
 	Position protocol.Amount
@@ -111,6 +129,10 @@ type Facts struct {
 	Voids    []Voids
 	Rewinds  []Rewind
 	Ratios   []Ratio
+	Fills    []Fill
+	Parcels  []Parcel
+	Passages []Passage
+	Credits  []Credit
 	// Blocks has each block that logged any of them.
 	Blocks map[uint64]transfer.Block
 
@@ -149,19 +171,17 @@ func (m *Summary) finalBlock(lane int) uint64 {
 
 // ShareOf returns what the Escrow sends for a claim, given a summary of Ashgrove.
 func (m *Summary) ShareOf(claim protocol.Amount) protocol.Amount {
-	return shareOf(claim, m.Totals.Assets, m.Totals.Claims)
+	return gather.ShareOf(Ratio{Assets: m.Totals.Assets, Claims: m.Totals.Claims}.ofEscrow(), claim)
 }
 
 // Lacks returns what keeps the ledger's custodian from crediting an amount, if anything does.
 func (m *Summary) Lacks(side protocol.Side, amount protocol.Amount) transfer.Reason {
-	switch state := m.State; {
-	case state.InPhase() == bridge.Waiting: // The books mean nothing yet.
-	case state.TokenStopped, side == protocol.Brindle && !state.WindingDown && amount > state.MintRoom:
-		return transfer.ForToken
-	case side == protocol.Ashgrove && m.ShareOf(state.Owed+amount) > state.Held:
-		return transfer.ForBacking
-	}
-	return ""
+	return m.books().Lacks(side, &m.State.Status, amount)
+}
+
+func (m *Summary) books() gather.Books {
+	ratio := Ratio{Assets: m.Totals.Assets, Claims: m.Totals.Claims}.ofEscrow()
+	return gather.Books{Held: m.State.Held, Owed: m.State.Owed, MintRoom: m.State.MintRoom, Ratio: ratio, IsTokenStopped: m.State.TokenStopped}
 }
 
 // tagStop is a block that a finality tag had not passed by some time.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/protocol"
 )
 
@@ -12,6 +14,7 @@ type journey struct {
 	*entry
 	// delivery is what the inbox took under the entry's number, and back is the same for its refund. Each is nil unless that was the entry.
 	delivery, back *entry
+	fill           *Fill
 }
 
 // end returns the delivery after which the bridge carries the transfer no further, or nil.
@@ -42,8 +45,19 @@ func (s *Snapshot) follow(sent []*entry) ([]journey, error) {
 	}
 	wanted = wanted[:0]
 	for i, j := range journeys {
+		// A delivery that took no fill shows that there was none, unless it passed over the entry.
+		if d := j.delivery; j.Kind == protocol.FastDeposit && (d == nil || d.takers.Filler != common.Address{} || d.outcome == protocol.Voided) {
+			before := endOf(protocol.Brindle)
+			if d != nil {
+				before = d.Pos
+			}
+			var err error
+			if journeys[i].fill, err = s.fillOf(&j.Sent, before); err != nil {
+				return nil, err
+			}
+		}
 		if j.delivery != nil && j.delivery.outcome.Skipped() {
-			refund := &protocol.Entry{Kind: protocol.Refund, Sender: j.Recipient, Recipient: j.Sender, Amount: j.Amount, Detail: j.Number}
+			refund := &protocol.Entry{Kind: protocol.Refund, Sender: j.Recipient, Recipient: j.RefundTo(), Amount: j.Amount, Detail: j.Number}
 			wanted = append(wanted, awaited{protocol.Ashgrove, j.Lane, j.delivery.refund, refund, &journeys[i].back})
 		}
 	}
@@ -67,7 +81,7 @@ func (s *Snapshot) findTaken(wanted []awaited) error {
 			return err
 		}
 		for _, w := range wanted[:count] {
-			if e := taken[w.number-first.number]; e != nil && e.Entry == *w.entry && !s.isRewound(w.inbox, w.lane, w.number) {
+			if e := taken[w.number-first.number]; e != nil && e.Bare() == w.entry.Bare() && !s.isRewound(w.inbox, w.lane, w.number) {
 				*w.into = e
 			}
 		}

@@ -88,8 +88,12 @@ func (s *Snapshot) list(query Query, after Bookmark, limit int) (page Page, _ er
 	if err == nil && query.allows(version1Stages...) {
 		err = s.checkVersion1(max(page.Next.Time, times.from))
 	}
-	page.MayLack = page.Next.Time < s.Horizon.Time && s.Horizon.MayHide(query)
-	return page, err
+	if err != nil {
+		return Page{}, err
+	}
+	page.Transfers = slices.DeleteFunc(page.Transfers, func(t *Transfer) bool { return t.isPruned })
+	page.MayLack = len(page.Transfers) < len(rows) || page.Next.Time < s.Horizon.Time && s.Horizon.MayHide(query)
+	return page, nil
 }
 
 // add notes those of some entries that follow the bookmark and meet the query.

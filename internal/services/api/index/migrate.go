@@ -22,6 +22,17 @@ INSERT INTO @owing SELECT l.creditor, s.pos, s.time, s.kind, SUM(s.amount), SUM(
 	FROM @settlements s JOIN @lines l ON l.since = s.payout WHERE NOT s.inherited GROUP BY l.creditor, s.pos, s.time, s.kind;`,
 	bridge.DebtParked, 1<<ordinalBits)
 
+// migrate brings an earlier version up to this one. Version 18 only adds tables for what 17 could not index.
+func (t *session) migrate(from int) error {
+	if from == 16 {
+		if err := t.migrateFrom16(); err != nil {
+			return err
+		}
+	}
+	_, err := t.tx.ExecContext(t.ctx, t.pool.adapt(withPrefix(routesSchema)))
+	return err
+}
+
 // migrateFrom16 adds what statements and filters need, and changes nothing that was stored. The fees of the blocks that are
 // indexed already stay unknown, and the sheets are made as usual.
 func (t *session) migrateFrom16() error {

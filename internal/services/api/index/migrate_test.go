@@ -12,7 +12,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// revertTo16 takes away all that version 17 added, which is some tables, an index, and the orphans' rare postings.
+// revertTo16 takes away all that later versions added, which is some tables, an index, and the orphans' rare postings.
 func (f *fixture) revertTo16() {
 	f.Must(f.store.write(f.t.Context(), func(t *session) error {
 		segments, err := t.allSegments()
@@ -27,7 +27,8 @@ func (f *fixture) revertTo16() {
 		for _, account := range []common.Address{{}, alice, bob, carol} {
 			t.unposted = slices.DeleteFunc(t.unposted, func(p posting) bool { return p.key == rareKey(byOrphaned, account) })
 		}
-		_, err = t.tx.Exec(withPrefix(`DROP TABLE @tariffs; DROP TABLE @owing; DROP TABLE @sheets; DROP TABLE @tallies; DROP INDEX @rewound_by_sender;
+		_, err = t.tx.Exec(withPrefix(`DROP TABLE @fills; DROP TABLE @parcels; DROP TABLE @credits; ALTER TABLE @rewound DROP COLUMN diverted;
+			DROP TABLE @tariffs; DROP TABLE @owing; DROP TABLE @sheets; DROP TABLE @tallies; DROP INDEX @rewound_by_sender;
 			DELETE FROM @postings; DELETE FROM @segments`))
 		f.Must(err)
 		f.Must(t.post())

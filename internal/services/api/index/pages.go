@@ -33,7 +33,7 @@ const (
 // unchunkedTopics are the events about transfers that belong to no lane and chunk.
 var unchunkedTopics = []common.Hash{
 	bridge.RepairedTopic, bridge.DebtPaidTopic, bridge.DebtStruckTopic, bridge.DebtRestoredTopic, bridge.CorrectedTopic, bridge.LossSharedTopic,
-	termsSetTopic, handedOverTopic,
+	termsSetTopic, handedOverTopic, bridge.FilledTopic, bridge.FeesPaidTopic, bridge.ForwardedTopic, bridge.ReturnedTopic,
 }
 
 // feed is the logs of one lane of the outbox or the inbox, from a chunk on.
@@ -79,7 +79,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 	var queries []ethereum.FilterQuery
 	share := queriesPerPage / len(feeds)
 	for _, f := range feeds {
-		events := []common.Hash{bridge.QueuedTopic}
+		events := bridge.QueueTopics
 		if f.Inbox {
 			events = bridge.DeliveryTopics
 		}
@@ -251,7 +251,7 @@ func (t *session) clearStaged(side protocol.Side) error {
 	return errors.Join(t.exec(deleteStaged, PosOf(side, 0), endOf(side)), t.exec(deleteSetting, stagedSetting(side)))
 }
 
-// replayStaged passes the staged logs to add in the ledger's order, a few at a time.
+// replayStaged passes the staged logs to add in the ledger's order, a few whole transactions at a time.
 func (t *session) replayStaged(side protocol.Side, add func([]types.Log) error) error {
 	var held []types.Log
 	for next := PosOf(side, 0); ; next++ {
@@ -271,22 +271,12 @@ func (t *session) replayStaged(side protocol.Side, add func([]types.Log) error) 
 		if held = append(held, logs...); len(logs) < replayLogs {
 			return add(held)
 		}
-		whole := wholeLogs(held)
-		if err := add(held[:whole]); err != nil {
-			return err
-		}
-		held = slices.Clone(held[whole:])
-	}
-}
-
-// wholeLogs counts the logs before any outcomes that still lack their Delivered event. With refunds, a chunk logs at most two
-// for each entry ahead of that event.
-func wholeLogs(logs []types.Log) int {
-	whole := len(logs)
-	for i := len(logs) - 1; i >= max(0, len(logs)-2*protocol.ChunkSize) && !hasTopic(logs[i], bridge.DeliveredTopic); i-- {
-		if hasTopic(logs[i], bridge.SkippedTopic, bridge.ParkedTopic) {
-			whole = i
+		if last := held[len(held)-1].TxHash; held[0].TxHash != last {
+			whole := slices.IndexFunc(held, func(log types.Log) bool { return log.TxHash == last })
+			if err := add(held[:whole]); err != nil {
+				return err
+			}
+			held = slices.Clone(held[whole:])
 		}
 	}
-	return whole
 }

@@ -120,7 +120,7 @@ func TestScaleLargeBlocksAreReadInPages(t *testing.T) {
 		}
 		f.Brindle.MinePending(f.Brindle.Tip().Time + 1)
 		read(protocol.Brindle, func(found *Transfer) bool {
-			return found.Stage == transfer.Refunding && found.Back.ID.Number == found.ID.Number
+			return found.Stage == transfer.Refunding && found.Refund.ID.Number == found.ID.Number
 		})
 	})
 }

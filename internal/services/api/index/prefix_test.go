@@ -33,7 +33,7 @@ func TestALaggingSideHoldsNoTransferOfAnHonestBridge(t *testing.T) {
 			f.peek(func(s *Snapshot) error {
 				page, err := s.List(Query{Filter: All()}, Bookmark{}, 100)
 				for _, got := range page.Transfers {
-					for ; got != nil; got = got.Back {
+					for got := &got.Transfer; got != nil; got = got.Refund {
 						if got.Stage == transfer.Held {
 							t.Errorf("with %s ahead, %s is held", ahead, got.ID)
 						}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -107,6 +109,17 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration, readers ...C
 				}
 			}
 		}
+	}
+	err = s.whileHorizonIs(horizon, func() error {
+		return s.write(ctx, func(t *session) (err error) {
+			for side, block := range horizon.Blocks {
+				err = errors.Join(err, t.exec(deleteCredits, PosOf(protocol.Side(side), 0), PosOf(protocol.Side(side), block)))
+			}
+			return errors.Join(err, t.exec(deleteOldParcels, PosOf(protocol.Ashgrove, horizon.Blocks[protocol.Ashgrove])))
+		})
+	})
+	if err := cmp.Or(err, s.pruneFills(ctx, horizon)); err != nil {
+		return err
 	}
 	slices.Sort(done.kept)
 	return s.whileHorizonIs(horizon, func() error { s.swept.Store(done); return nil })
@@ -243,33 +256,44 @@ func (s *Snapshot) canPrune(e *entry) (bool, error) {
 	}
 	if e.table == consumedTable {
 		sent, err := s.sent(source, e.Lane, e.Number)
-		if sent != nil || err != nil || e.outcome != protocol.Parked {
-			return sent == nil, err
+		if sent != nil || err != nil {
+			return false, err
 		}
-		// A delivery that a repair has rewound outlives its transfer, and its debt stands.
-		f := transfer.Facts{Delivery: new(transfer.Delivery)}
-		err = s.addFate(&f, new(Transfer), e.consumed())
-		return f.Delivery.DebtPayment != nil && !s.Horizon.Covers(protocol.Ashgrove, f.Delivery.DebtPayment.Block), err
+		return s.hasSettled(e)
 	}
 	if deposit, err := s.refundedBy(e.Sent); deposit != nil || err != nil {
 		return false, err
 	}
 	t, err := s.describe(found{Sent: &e.Sent})
-	if err != nil || !t.Final() {
+	if err != nil {
 		return false, err
 	}
-	for ; t != nil; t = t.Back {
-		delivery := t.facts.Delivery
-		if delivery == nil || delivery.Fate.Owed > 0 || delivery.Fate.Struck > 0 { // What was struck can be restored.
+	if o := t.Onward; o != nil && cmp.Or(o.Forwarded, o.Returned) != nil {
+		second, _ := s.store.network.RouteTo(o.ChainID)
+		isOver := o.Returned != nil || t.isPruned || errors.Is(s.visits[second.Name].err, ErrUnserved) // Its second leg goes first.
+		return isOver && !s.Horizon.Covers(protocol.Ashgrove, cmp.Or(o.Forwarded, o.Returned).Block), nil
+	}
+	for leg := &t.Transfer; leg != nil; leg = leg.Refund {
+		// What was struck can be restored.
+		if !t.Final() || leg.Destination == nil || leg.Debt.Owed > 0 || leg.Debt.Struck > 0 || s.Horizon.Covers(leg.Direction.Destination(), leg.Destination.Block) {
 			return false, nil
 		}
-		last := delivery.Tx
-		if delivery.DebtPayment != nil {
-			last = *delivery.DebtPayment
-		}
-		if s.Horizon.Covers(t.Direction.Destination(), last.Block) {
-			return false, nil
-		}
+	}
+	return true, nil
+}
+
+// hasSettled reports whether a delivery has left no debt and no parcel, since before the horizon. One that a repair has rewound
+// outlives its transfer, and those stand.
+func (s *Snapshot) hasSettled(delivery *entry) (bool, error) {
+	switch {
+	case delivery.takers.ForwardBy != 0:
+		passage, err := s.passageOf(delivery.Pos)
+		return passage != nil && !s.Horizon.Covers(protocol.Ashgrove, passage.Pos.Block()), err
+	case delivery.outcome == protocol.Parked:
+		f := transfer.Facts{Entry: delivery.Entry, Delivery: new(transfer.Delivery)}
+		settlements, _, err := s.settlementsTo(delivery.consumed())
+		gather.AddDebt(&f, settlements)
+		return f.Delivery.DebtPayment != nil && !s.Horizon.Covers(protocol.Ashgrove, f.Delivery.DebtPayment.Block), err
 	}
 	return true, nil
 }
@@ -279,7 +303,7 @@ func (t *session) deleteRuns(runs [][]*entry) error {
 		last := run[len(run)-1]
 		err := t.exec(deleteRun[last.table], int64(last.Pos))
 		for i := range run {
-			if run[i].outcome == protocol.Parked {
+			if run[i].outcome == protocol.Parked || run[i].takers.ForwardBy != 0 {
 				err = errors.Join(err, t.exec(deleteSettled, run[i].Pos), t.exec(deleteLine, run[i].Pos))
 			}
 		}

@@ -1,10 +1,7 @@
 package index
 
 import (
-	"bytes"
-	"cmp"
 	"database/sql"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -38,6 +35,7 @@ type entry struct {
 	Sent
 	outcome protocol.Outcome
 	refund  uint64
+	takers  Takers
 	table   table
 	run     runKey // of the row that has it
 }
@@ -47,112 +45,10 @@ type runKey struct {
 	size uint8
 }
 
-func (e *entry) consumed() Consumed { return Consumed{e.Item, e.outcome, e.refund} }
+func (e *entry) consumed() Consumed { return Consumed{e.Item, e.outcome, e.refund, e.takers} }
 
 // isListed reports whether lists and the stream show the entry as sent. A refund is shown within its deposit.
 func (e *entry) isListed() bool { return e.table != consumedTable && e.Kind != protocol.Refund }
-
-// A packed entry is a byte of these flags, its amount, and the fields that the flags name. The others are as expected.
-const (
-	hasHeader = 1 << iota
-	hasOwner
-	hasRecipient
-	hasSeries
-	hasRefNumber
-	hasPrevious
-	hasAhead
-	hasOutcome
-)
-
-// seriesBytes is the part of a reference that the numbers of a series share.
-const seriesBytes = 24
-
-// pack appends an entry as its differences from the one before.
-func (e *entry) pack(body []byte, before *entry) []byte {
-	flags := len(body)
-	body = binary.AppendUvarint(append(body, 0), uint64(e.Amount))
-	has := func(flag byte, differs bool) bool {
-		if differs {
-			body[flags] |= flag
-		}
-		return differs
-	}
-	if has(hasHeader, !e.SameHeader(before.Entry)) {
-		body = binary.AppendUvarint(binary.AppendUvarint(append(body, e.Sender[:]...), uint64(e.Kind)), e.Detail)
-	}
-	if has(hasOwner, e.Owner != cmp.Or(e.Sender, before.Owner)) {
-		body = append(body, e.Owner[:]...)
-	}
-	if has(hasRecipient, e.Recipient != before.Recipient) {
-		body = append(body, e.Recipient[:]...)
-	}
-	if has(hasSeries, !bytes.Equal(e.Ref[:seriesBytes], before.Ref[:seriesBytes])) {
-		body = append(body, e.Ref[:seriesBytes]...)
-	}
-	if has(hasRefNumber, e.Ref != before.Ref) {
-		body = binary.AppendUvarint(body, binary.BigEndian.Uint64(e.Ref[seriesBytes:]))
-	}
-	if has(hasPrevious, e.Previous != before.Previous) {
-		body = binary.AppendUvarint(body, uint64(e.Previous))
-	}
-	if has(hasAhead, e.Ahead != before.Ahead+before.Amount) {
-		body = binary.AppendUvarint(body, uint64(e.Ahead))
-	}
-	if has(hasOutcome, e.outcome != before.outcome || e.refund != before.refund) {
-		body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(e.outcome)), e.refund)
-	}
-	return body
-}
-
-// unpack turns an entry into the next of its run.
-func (e *entry) unpack(r *unpacker) {
-	var flags [1]byte
-	r.fill(flags[:])
-	has := func(flag byte) bool { return flags[0]&flag != 0 }
-	e.Pos, e.Number, e.Ahead = e.Pos+1, e.Number+1, e.Ahead+e.Amount
-	e.Amount = protocol.Amount(r.number())
-	if has(hasHeader) {
-		r.fill(e.Sender[:])
-		e.Kind, e.Detail = protocol.Kind(r.number()), r.number()
-	}
-	if e.Owner = cmp.Or(e.Sender, e.Owner); has(hasOwner) {
-		r.fill(e.Owner[:])
-	}
-	if has(hasRecipient) {
-		r.fill(e.Recipient[:])
-	}
-	if has(hasSeries) {
-		r.fill(e.Ref[:seriesBytes])
-	}
-	if has(hasRefNumber) {
-		binary.BigEndian.PutUint64(e.Ref[seriesBytes:], r.number())
-	}
-	if has(hasPrevious) {
-		e.Previous = int64(r.number())
-	}
-	if has(hasAhead) {
-		e.Ahead = protocol.Amount(r.number())
-	}
-	if has(hasOutcome) {
-		e.outcome, e.refund = protocol.Outcome(r.number()), r.number()
-	}
-}
-
-type unpacker struct {
-	rest    []byte
-	isShort bool
-}
-
-func (r *unpacker) fill(field []byte) {
-	read := copy(field, r.rest)
-	r.rest, r.isShort = r.rest[read:], r.isShort || read < len(field)
-}
-
-func (r *unpacker) number() uint64 {
-	value, read := binary.Uvarint(r.rest)
-	r.rest, r.isShort = r.rest[max(read, 0):], r.isShort || read <= 0
-	return value
-}
 
 var errDamaged = errors.New("the index is damaged; rebuild it as docs/api.md says")
 

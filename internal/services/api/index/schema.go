@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// schemaVersion rises with any change to what is stored. migrate.go brings the version before up to it.
-const schemaVersion = 17
+// schemaVersion rises with any change to what is stored. migrate.go brings earlier versions up to it.
+const schemaVersion = 18
 
 // tablePrefix stands for the @ before each name in the SQL. Version 1's tables have none, so one database can hold both.
 const tablePrefix = "v2_"
@@ -27,7 +27,7 @@ CREATE TABLE @lines (
 	since BIGINT NOT NULL, PRIMARY KEY (creditor, low));
 CREATE INDEX @lines_by_age ON @lines (since);
 
--- How much of a payout each payment, strike or restoration covered. An inherited payout is in version 1's tables.
+-- How much of a payout each payment, strike or restoration covered, or how it left the Forwarder. An inherited payout is in version 1's tables.
 CREATE TABLE @settlements (
 	block BIGINT NOT NULL, pos BIGINT NOT NULL, tx BYTEA NOT NULL, time BIGINT NOT NULL, kind SMALLINT NOT NULL,
 	payout BIGINT NOT NULL, inherited BOOLEAN NOT NULL, lane SMALLINT NOT NULL, amount BIGINT NOT NULL);
@@ -60,7 +60,25 @@ CREATE INDEX @forks_by_block ON @forks (parted);
 
 -- The hashes of the blocks that have facts.
 CREATE TABLE @blocks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL, time BIGINT NOT NULL);
-` + booksSchema
+` + booksSchema + routesSchema
+
+// routesSchema has the tables of fills.go, onward.go and credits.go.
+const routesSchema = `
+CREATE TABLE @fills (pos BIGINT PRIMARY KEY, tx BYTEA NOT NULL, time BIGINT NOT NULL, lot BYTEA NOT NULL, filler BYTEA NOT NULL, paid BYTEA NOT NULL);
+CREATE INDEX @fills_by_lot ON @fills (lot, pos);
+CREATE INDEX @fills_by_tx ON @fills (tx, pos);
+
+CREATE TABLE @parcels (
+	pos BIGINT PRIMARY KEY, id BYTEA NOT NULL, lane SMALLINT NOT NULL, size SMALLINT NOT NULL, chain BIGINT NOT NULL, transfers BYTEA NOT NULL);
+CREATE INDEX @parcels_by_id ON @parcels (id);
+
+CREATE TABLE @credits (
+	pos BIGINT PRIMARY KEY, time BIGINT NOT NULL, account BYTEA NOT NULL, kind SMALLINT NOT NULL, count BIGINT NOT NULL, amount BIGINT NOT NULL);
+CREATE INDEX @credits_by_account ON @credits (account, time);
+
+-- A diverted delivery paid a filler, a Forwarder or a refund address, and not the entry's recipient.
+ALTER TABLE @rewound ADD COLUMN diverted BOOLEAN NOT NULL DEFAULT FALSE;
+`
 
 // booksSchema has the tables of fees.go, owing.go and tally.go.
 const booksSchema = `

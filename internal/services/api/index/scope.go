@@ -15,13 +15,13 @@ const LateAfter = 30 * time.Second
 
 // Stages are those that a list can select.
 var Stages = []transfer.Stage{
-	transfer.Reorged, transfer.Confirming, transfer.Signing, transfer.Ready, transfer.Held, transfer.Refunding,
-	transfer.Minted, transfer.Released, transfer.Refunded, transfer.Owed, transfer.Voided, Unknown,
+	transfer.Reorged, transfer.Confirming, transfer.Signing, transfer.Ready, transfer.Held, transfer.Forwarding, transfer.Refunding,
+	transfer.Minted, transfer.Released, transfer.Repaid, transfer.Arrived, transfer.Refunded, transfer.Owed, transfer.Voided, Unknown,
 }
 
 var (
 	lateStages     = []transfer.Stage{transfer.Signing, transfer.Ready, transfer.Held, transfer.Refunding}
-	prunedStages   = []transfer.Stage{transfer.Minted, transfer.Released, transfer.Refunded, transfer.Voided}
+	prunedStages   = []transfer.Stage{transfer.Minted, transfer.Released, transfer.Repaid, transfer.Arrived, transfer.Refunded, transfer.Voided}
 	version1Stages = append([]transfer.Stage{transfer.Reorged, transfer.Owed, Unknown}, prunedStages...)
 )
 
@@ -86,7 +86,7 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 		hasHeldRefunds, err = s.mayHold(protocol.Brindle)
 	}
 	for _, list := range q.Filter {
-		if s.Version1 != nil && q.allows(version1Stages...) {
+		if s.Version1 != nil && list.version1 != [2]statement{} && q.allows(version1Stages...) {
 			add(list, all, s.Version1)
 		}
 		if !isByStage || list.account == nil { // A reference has few transfers anyway.
@@ -95,7 +95,7 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 		}
 		add(list, likely, s)
 		for by, stages := range rareStages {
-			if list.key = rareKey(by, *list.account); q.allows(stages...) || (by == bySkipped && hasHeldRefunds) {
+			if list.key = rareKey(by, *list.account); q.allows(stages...) && !q.IsLate || (by == bySkipped && hasHeldRefunds) {
 				add(list, all, s)
 			}
 		}
@@ -113,7 +113,7 @@ func (s *Snapshot) scopeOf(q Query) (scope, error) {
 	for _, side := range protocol.Sides {
 		tip := s.Tips[side]
 		confirmed := PosOf(side, tip.finalBlock(0)+1)
-		if q.allows([...]transfer.Stage{transfer.Minted, transfer.Released}[side]) {
+		if q.allows([...][]transfer.Stage{{transfer.Minted, transfer.Repaid}, {transfer.Released}}[side]...) {
 			within.widen(0, confirmed)
 		}
 		if q.allows(transfer.Owed, transfer.Voided) || (side == protocol.Ashgrove && q.allows(transfer.Refunded)) {

@@ -27,18 +27,23 @@ const (
 	byOrphaned
 	bySkipped
 	byUncredited // parked or voided, itself or its refund
+	byLot
+	byRefundAddress
+	byOnward // an onward burn, which a sheet may have before it has ended
 )
 
 // rareStages has the stages that the transfers under each kind of rare key can be in.
 var rareStages = map[byte][]transfer.Stage{
 	byOrphaned: {transfer.Reorged}, bySkipped: {transfer.Refunded}, byUncredited: {transfer.Owed, transfer.Voided},
+	byOnward: {transfer.Forwarding, transfer.Refunding, transfer.Arrived, transfer.Refunded, transfer.Owed, transfer.Voided},
 }
 
 // rareKey is for the transfers that an account sent or received, or for all if it is zero.
 func rareKey(by byte, account common.Address) searchKey { return keyOf(by, common.Hash{}, account) }
 
 func appendRarePostings(postings []posting, by byte, e *entry) []posting {
-	for _, account := range [...]common.Address{{}, e.Owner, e.Recipient} {
+	accounts := e.accounts()
+	for _, account := range slices.Compact(append([]common.Address{{}}, accounts[:]...)) {
 		postings = append(postings, posting{rareKey(by, account), e.Time, e.run.pos, e.run.size})
 	}
 	return postings
@@ -89,6 +94,18 @@ func appendPostings(postings []posting, run []entry) []posting {
 		}
 		if e.run = (runKey{last.Pos, uint8(len(run))}); e.table == orphanedTable {
 			postings = appendRarePostings(postings, byOrphaned, e)
+		}
+		if e.Kind == protocol.OnwardBurn {
+			add(byOnward, common.Hash{}, common.Address{})
+			for _, account := range e.accounts() {
+				add(byOnward, common.Hash{}, account)
+			}
+		}
+		if e.Kind.IsOnward() {
+			add(byRefundAddress, common.Hash{}, e.RefundTo())
+		}
+		if lot, isFast := e.Lot(); isFast && (before == nil || !e.SameHeader(before.Entry)) {
+			add(byLot, lot.ID, common.Address{})
 		}
 		isNewSender := before == nil || e.Owner != before.Owner
 		if isNewSender {
@@ -152,8 +169,16 @@ func To(recipient common.Address) Filter {
 	return Filter{{keyOf(byRecipient, common.Hash{}, recipient), matches, listByRecipient, []any{recipient[:]}, &recipient}}
 }
 
-// Involving selects what an account sent or received.
-func Involving(account common.Address) Filter { return From(account).Or(To(account)) }
+// returningTo selects the onward transfers that have a refund address. Version 1 had none.
+func returningTo(account common.Address) listing {
+	matches := func(e *entry) bool { return e.Kind.IsOnward() && e.RefundTo() == account }
+	return listing{key: keyOf(byRefundAddress, common.Hash{}, account), matches: matches, account: &account}
+}
+
+// Involving selects what an account sent or received, or is the refund address of.
+func Involving(account common.Address) Filter {
+	return append(From(account).Or(To(account)), returningTo(account))
+}
 
 // Labelled selects what anyone sent under a reference.
 func Labelled(ref common.Hash) Filter {

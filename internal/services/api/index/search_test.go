@@ -66,10 +66,16 @@ func TestRunsGiveBackEveryFieldOfEveryEntry(t *testing.T) {
 		var e entry
 		changes := []func(){
 			func() { e.Tx[0]++ }, func() { e.Lane = random.IntN(protocol.Lanes) }, func() { e.Pos++ }, func() { e.Number++ },
-			func() { e.Kind = protocol.Kind(number()) }, func() { e.Sender = address() }, func() { e.Detail = number() },
+			func() { e.Entry = protocol.Entry{Kind: protocol.Kind(number() % withLot)} },
+			func() { e.Entry = protocol.Entry{Sender: address()} }, func() { e.Entry = protocol.Entry{Detail: number()} }, func() { e.Entry = e.Bare() },
+			func() {
+				e.Entry = protocol.Lot{ID: e.Ref, Sender: common.Address{1}, Deadline: number(), First: number()}.Entry(e.Recipient, e.Amount)
+			},
+			func() { e.Offer = protocol.Offer{FeeBps: uint16(number()), FillBy: number()} }, func() { e.Fee.Amount = protocol.Amount(number()) },
+			func() { e.Fee.Recipient = address() }, func() { e.takers.Filler = address() }, func() { e.takers.ForwardBy = number() },
 			func() { e.Owner = address() }, func() { e.Recipient = address() }, func() { e.Amount = protocol.Amount(number()) },
 			func() { e.Ref[random.IntN(len(e.Ref))]++ }, func() { e.Ref = common.Hash{} }, func() { e.Previous = int64(number()) },
-			func() { e.Ahead = protocol.Amount(number()) }, func() { e.outcome = protocol.Outcome(number()) }, func() { e.refund = number() },
+			func() { e.Ahead = protocol.Amount(number()) }, func() { e.outcome = protocol.Outcome(number() % withMore) }, func() { e.refund = number() },
 		}
 		want := make([]entry, 3_000)
 		for i := range want {

@@ -11,6 +11,7 @@ import (
 // session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
 // transaction by itself when the disk is full, and would commit each later statement alone.
 type session struct {
+	store    *Store
 	ctx      context.Context
 	tx       *sql.Tx
 	pool     *pool
@@ -59,7 +60,7 @@ func (s *Store) transactWatched(ctx context.Context, p *pool, options *sql.TxOpt
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
+	t := &session{store: s, ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
 	t.lineage = lineage
 	if t.progress = progress; !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
 		t.ctx = context.WithoutCancel(ctx)

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/gather"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -29,6 +30,14 @@ type Tips [2]*Summary
 func (t Tips) Status(direction protocol.Direction) bridge.DirectionStatus {
 	source := direction.Source()
 	return bridge.DirectionStatus{Source: t[source].State.Status, Destination: t[source.Other()].State.Status}
+}
+
+// AsOf names the blocks.
+func (t Tips) AsOf() transfer.AsOf {
+	block := func(tip *Summary) transfer.Block {
+		return transfer.Block{Number: tip.Number, Hash: tip.Hash, Time: tip.Time}
+	}
+	return transfer.NewAsOf(block(t[protocol.Ashgrove]), block(t[protocol.Brindle]))
 }
 
 func (t Tips) check() error {
@@ -63,19 +72,24 @@ type Snapshot struct {
 	isTakeover  bool
 	debtsBefore Pos // If it is set, descriptions leave out later settlements.
 	histories   [2]History
-	fronts      [2][protocol.Lanes]*Sent
+	ways        [2]*gather.Way
 	fits        *laneFits
 	ratios      ratios
 	voidsAhead  [2][protocol.Lanes][]Sent
 	voids       map[voidWord]common.Hash
 	windows     map[window]windowState
 	runsOfTx    map[common.Hash][]posting
+	fillsOfLot  map[common.Hash][]Fill
+	arrivals    map[common.Hash]arrivals
+	departures  map[common.Hash]map[crossing]transfer.ID
+	visits      map[string]*visited // by route; nil if it may make none
 }
 
 func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
 	return &Snapshot{
 		session: t, first: first, Signatures: signatures, fits: new(laneFits),
 		voids: map[voidWord]common.Hash{}, windows: map[window]windowState{}, runsOfTx: map[common.Hash][]posting{},
+		fillsOfLot: map[common.Hash][]Fill{}, arrivals: map[common.Hash]arrivals{}, departures: map[common.Hash]map[crossing]transfer.ID{},
 	}
 }
 
@@ -83,8 +97,8 @@ func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
 	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
 	err := s.read(ctx, func(t *session) error {
-		snapshot := newSnapshot(t, [2]uint64{s.deployment.Ashgrove.DeployedAt, s.deployment.Brindle.DeployedAt}, signatures)
-		_, snapshot.isTakeover = s.deployment.TakenOver()
+		snapshot := newSnapshot(t, [2]uint64{s.route.Ashgrove.DeployedAt, s.route.Brindle.DeployedAt}, signatures)
+		_, snapshot.isTakeover = s.route.TakenOver()
 		hashes, err := t.tipHashes()
 		if err != nil {
 			return err
@@ -111,6 +125,8 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		if snapshot.Horizon = s.Horizon(); t.archive != nil {
 			snapshot.addVersion1()
 		}
+		snapshot.visits = map[string]*visited{}
+		defer snapshot.leaveNeighbours()
 		return look(snapshot)
 	})
 	if wentBack || errors.Is(err, errMoved) {
@@ -120,7 +136,8 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 }
 
 var selectPaidBy = prepareBoth(
-	fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind = %d ORDER BY payout, inherited LIMIT $3", bridge.DebtPaid),
+	fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind IN (%d, %d, %d) ORDER BY payout, inherited LIMIT $3",
+		bridge.DebtPaid, wasForwarded, wasReturned),
 	// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
 	`SELECT pos, FALSE FROM @consumed
 		WHERE settled > 0 AND settled IN (SELECT d.pos FROM @debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
@@ -149,7 +166,7 @@ func (s *Snapshot) found(entries []*entry) []found {
 // ByID returns the transfer that has an ID, or nil. The error is ErrPruned if the index no longer has it.
 func (s *Snapshot) ByID(id transfer.ID) (*Transfer, error) {
 	t, err := s.byID(id)
-	if t == nil && err == nil && s.Horizon != (Horizon{}) && id.Number > 0 && id.Number <= s.Tips[id.Direction.Source()].Totals.Outbox[id.Lane].Count {
+	if t != nil && t.isPruned || t == nil && err == nil && s.Horizon != (Horizon{}) && id.Number > 0 && id.Number <= s.Tips[id.Direction.Source()].Totals.Outbox[id.Lane].Count {
 		return nil, ErrPruned
 	}
 	return t, err
@@ -262,7 +279,7 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	return page, nil
 }
 
-// ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
+// ByTx returns the transfers that a transaction sent, filled, delivered, forwarded or paid, in its order.
 func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
 	page, err := s.byTx(tx, after, limit)
 	if page.LacksVersion1 = s.lacksVersion1(); err == nil && len(page.Transfers) == 0 && s.Version1 != nil {
@@ -307,6 +324,8 @@ func (s *Snapshot) byTx(tx common.Hash, after Bookmark, limit int) (page Page, e
 			switch {
 			case err != nil:
 				return Page{}, err
+			case t != nil && t.isPruned:
+				page.MayLack = true
 			case t != nil && len(page.Transfers) == limit:
 				page.Next = after
 				return page, nil
@@ -344,7 +363,7 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 			if e.table == consumedTable {
 				return s.owner(e.consumed())
 			}
-			if deposit, err := s.refundedBy(e.Sent); err != nil || (deposit != nil && deposit.facts.Delivery.Tx.Hash == tx) {
+			if deposit, err := s.refundedBy(e.Sent); err != nil || (deposit != nil && deposit.Destination.Hash == tx) {
 				return nil, err
 			}
 			return s.describe(found{Sent: &e.Sent})
@@ -354,7 +373,12 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 	for _, row := range paid {
 		facts = append(facts, txFact{row.Place, func() (*Transfer, error) { return row.by.owner(row.Consumed) }})
 	}
+	fills, fillsErr := s.fills(selectFillsOfTx, tx[:], after, limit)
+	payments, paymentsErr := s.paymentsOf(fills, after, limit)
+	for _, payment := range payments {
+		facts = append(facts, txFact{payment.Place, func() (*Transfer, error) { return s.filledBy(payment) }})
+	}
 	slices.SortFunc(facts, func(a, b txFact) int { return cmp.Compare(a.Pos, b.Pos) })
 	facts = slices.CompactFunc(facts, func(a, b txFact) bool { return a.Pos == b.Pos })
-	return facts[:min(len(facts), limit)], errors.Join(err, paidErr)
+	return facts[:min(len(facts), limit)], errors.Join(err, paidErr, fillsErr, paymentsErr)
 }

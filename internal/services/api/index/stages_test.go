@@ -32,7 +32,7 @@ func TestADepositThroughEveryStage(t *testing.T) {
 		f.Resume()
 		f.Relay()
 		got := f.expect(tx, transfer.Minted, "")
-		if delivery := f.Brindle.Tip(); got.Final() || got.Destination.Hash != delivery.Hash || got.DeliveredAt != Clock(delivery.Time) {
+		if delivery := f.Brindle.Tip(); got.Final() || got.Destination.Hash != delivery.Hash || got.Destination.Time != Clock(delivery.Time) {
 			t.Errorf("just minted, it is %+v", got)
 		}
 		if f.Brindle.Pass(1); !f.transfer(tx).Final() {
@@ -71,7 +71,7 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 
 		unpaid := f.Ashgrove.Tip().Number
 		f.payDebt(alice)
-		if got := f.expect(tx, transfer.Refunded, ""); got.Back.Destination.Hash != f.Ashgrove.Tip().Hash {
+		if got := f.expect(tx, transfer.Refunded, ""); got.Refund.Destination.Hash != f.Ashgrove.Tip().Hash {
 			t.Error("its destination is not the debt's payment")
 		}
 		f.Ashgrove.Rewind(unpaid)
@@ -228,7 +228,7 @@ func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 			for _, transfer := range listed {
 				ids[transfer.ID] = true
 			}
-			if len(listed) != c.count || len(ids) != c.count || !slices.IsSortedFunc(listed, func(a, b *Transfer) int { return b.SentAt.Compare(a.SentAt) }) {
+			if len(listed) != c.count || len(ids) != c.count || !slices.IsSortedFunc(listed, func(a, b *Transfer) int { return b.Source.Time.Compare(a.Source.Time) }) {
 				t.Errorf("%s: %d listed and %d distinct, where there should be %d, newest first", name, len(listed), len(ids), c.count)
 			}
 		}
@@ -249,9 +249,9 @@ func TestAPageMayEndBetweenAnOrphanAndWhatTookItsPlace(t *testing.T) {
 		orphan := f.transfer(f.send(protocol.Deposits, alice, alice, 5))
 		f.Ashgrove.Rewind(fork)
 		tx := f.send(protocol.Deposits, alice, alice, 6)
-		f.Ashgrove.Blocks[fork+1].Time = uint64(orphan.SentAt.Unix())
-		if usurper := f.transfer(tx); !usurper.SentAt.Equal(orphan.SentAt) {
-			t.Fatalf("the two were sent at %s and %s, so they do not tie", orphan.SentAt, usurper.SentAt)
+		f.Ashgrove.Blocks[fork+1].Time = uint64(orphan.Source.Time.Unix())
+		if usurper := f.transfer(tx); !usurper.Source.Time.Equal(orphan.Source.Time) {
+			t.Fatalf("the two were sent at %s and %s, so they do not tie", orphan.Source.Time, usurper.Source.Time)
 		}
 		for _, filter := range []Filter{All(), Involving(alice)} {
 			if listed := f.list(filter, 1); len(listed) != 2 || listed[0].Stage == listed[1].Stage {

@@ -41,9 +41,11 @@ type Store struct {
 	// isGuest means that the database may have other routes' tables, so this one's names begin with its identity.
 	isGuest bool
 
-	deployment protocol.Deployment
-	archive    atomic.Pointer[archive]
-	restoring  sync.Mutex
+	route     protocol.Route
+	network   protocol.Network
+	visit     Visit
+	archive   atomic.Pointer[archive]
+	restoring sync.Mutex
 
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
@@ -89,7 +91,7 @@ func open(ctx context.Context, location string, route protocol.Route, patience t
 		adapt = strings.NewReplacer(tablePrefix, own+tablePrefix, restoredPrefix, own+restoredPrefix).Replace
 	}
 	s := &Store{
-		db: db, deployment: route.Deployment, isGuest: isGuest, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
+		db: db, route: route, network: protocol.Network{route}, isGuest: isGuest, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
 		reader: pool{DB: db.Reader, adapt: adapt, isPostgres: db.IsPostgres}, writer: pool{DB: db.Writer, adapt: adapt, isPostgres: db.IsPostgres},
 	}
 	s.reading.Store(new(sync.RWMutex))
@@ -130,7 +132,7 @@ func (p *pool) prepareAll(ctx context.Context) error {
 }
 
 func (s *Store) create(ctx context.Context) error {
-	identityAt := func(version int) string { return fmt.Sprintf("version %d of %v", version, s.deployment.Identity()) }
+	identityAt := func(version int) string { return fmt.Sprintf("version %d of %v", version, s.route.Identity()) }
 	identity := identityAt(schemaVersion)
 	adapt := func(text string) string { return s.writer.adapt(withPrefix(text)) }
 	return s.write(ctx, func(t *session) error {
@@ -148,8 +150,8 @@ func (s *Store) create(ctx context.Context) error {
 			if _, err = t.tx.ExecContext(ctx, adapt(schema)); err == nil {
 				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1), ($2, $3)"), identity, lineageSetting, rand.Text())
 			}
-		} else if err == nil && found == identityAt(16) {
-			err = errors.Join(t.migrateFrom16(), t.exec(upsertSetting, "identity", identity))
+		} else if from := slices.Index([]string{identityAt(16), identityAt(17)}, found); err == nil && from >= 0 {
+			err = errors.Join(t.migrate(16+from), t.exec(upsertSetting, "identity", identity))
 		} else if err == nil && found != identity {
 			return ErrForeign
 		}

@@ -183,6 +183,10 @@ func (s *Snapshot) nextSheet(shape sheetShape) (*draft, error) {
 			tally.cover(j)
 			tally.addIncoming(j, always, ratios)
 		}
+		if tally := d.tallies[j.RefundTo()]; tally != nil && j.Kind.IsOnward() {
+			tally.cover(j)
+			tally.addReturning(j, always, ratios)
+		}
 		d.postings = appendOutcomePostings(d.postings, j)
 	}
 	return d, err
@@ -235,7 +239,7 @@ func busyAccounts(sent []*entry, least int) map[common.Address]*tally {
 	}
 	seen, busy := make(map[common.Address]presence, len(sent)), map[common.Address]*tally{}
 	for _, e := range sent {
-		for _, account := range [...]common.Address{e.Owner, e.Recipient} {
+		for _, account := range e.accounts() {
 			if p := seen[account]; p.lastRun != e.run.pos {
 				if seen[account] = (presence{e.run.pos, p.runs + 1}); p.runs+1 == least {
 					busy[account] = &tally{began: maxTime}

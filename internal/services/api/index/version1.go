@@ -66,7 +66,7 @@ func (s *Store) findTables(old *session) (*archive, error) {
 	if _, err := old.scan(selectSetting, []any{"identity"}, &identity); err != nil {
 		return nil, err
 	}
-	takenOver, _ := s.deployment.TakenOver()
+	takenOver, _ := s.route.TakenOver()
 	for _, side := range protocol.Sides {
 		end := takenOver.End(side)
 		if found.hasOriginal && (!strings.HasPrefix(identity, fmt.Sprintf("version %d of ", version1Schema)) ||
@@ -88,7 +88,7 @@ func (s *Store) findTables(old *session) (*archive, error) {
 
 // version1 returns the same transaction, for the tables of version 1 that have a prefix.
 func (t *session) version1(prefix string) *session {
-	return &session{ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, progress: t.progress, isVersion1: true, prefix: prefix}
+	return &session{store: t.store, ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, progress: t.progress, isVersion1: true, prefix: prefix}
 }
 
 // isWhole reports whether there are tables, and they go on until the old bridge was closed and drained.
@@ -200,10 +200,11 @@ func (s *Snapshot) Heights(side protocol.Side) (first, end uint64) {
 }
 
 // doubt withdraws what version 1's tables say of a transfer, if that may have changed since.
-func (s *Snapshot) doubt(t *Transfer) {
+func (s *Snapshot) doubt(t *Transfer, isUnknown bool) {
 	onLedger := s.heir.isArchiveOn(protocol.Ashgrove) && s.heir.isArchiveOn(protocol.Brindle)
 	lasts := t.Ended() || (t.Stage == transfer.Reorged && hasClosed(s.Tips[t.Direction.Source()]))
-	if t.IsVersion1 = true; t.isUnknown || !lasts || !(onLedger || t.Final()) {
+	t.Debt.Owed = 0 // Any part of an old creditor's sum may have been paid.
+	if t.Version1 = true; isUnknown || !lasts || !(onLedger || t.Final()) {
 		t.Stage, t.Reason, t.Destination, t.Debt = Unknown, "", nil, transfer.Fate{}
 	}
 }

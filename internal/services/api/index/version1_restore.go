@@ -18,7 +18,7 @@ var ErrLacksVersion1 = errors.New("it has yet to read all transfers of the bridg
 
 // LacksVersion1 reports whether RestoreVersion1 has work left.
 func (s *Store) LacksVersion1() bool {
-	_, isTakeover := s.deployment.TakenOver()
+	_, isTakeover := s.route.TakenOver()
 	return isTakeover && !s.archive.Load().isWhole()
 }
 
@@ -32,7 +32,7 @@ func (s *Store) RestoreVersion1(ctx context.Context, nodes [2]*ethrpc.Quorum) er
 	}
 	var read archive
 	for _, side := range protocol.Sides {
-		r := restorer{store: s, side: side, heir: bridge.Bridge{RPC: nodes[side], End: s.deployment.End(side)}}
+		r := restorer{store: s, side: side, heir: bridge.Bridge{RPC: nodes[side], End: s.route.End(side)}}
 		end, err := r.catchUp(ctx)
 		if errors.Is(err, ErrBadLogs) { // The gap may be in any earlier page.
 			err = errors.Join(err, s.write(ctx, func(t *session) error { return t.restored().clearVersion1(side) }))
@@ -139,7 +139,7 @@ func (r *restorer) load(ctx context.Context) error {
 		return errors.Join(err, t.identifyRows())
 	})
 	if err != nil || r.saved == "" {
-		old, _ := r.store.deployment.TakenOver()
+		old, _ := r.store.route.Deployment.TakenOver()
 		r.restoreProgress = restoreProgress{Next: r.heir.Version1At, Totals: version1.OpeningTotals(old, r.side)}
 		return err
 	}

@@ -1,0 +1,112 @@
+package following
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Brindle's state says whether a payment is filled until its delivery, and that delivery's logs say so afterwards. The fill's own
+// log is searched for only when one of them shows that there is one.
+
+// lotFills is what has been read of one lot's fills.
+type lotFills struct {
+	unpaid *big.Int // the payments that await their deliveries; nil until it is read
+	found  []loggedFill
+}
+
+type loggedFill struct {
+	bridge.Filled
+	place
+}
+
+func (r *records) Fill(ctx context.Context) (*transfer.Filling, error) {
+	lot, _ := r.entry.Lot()
+	before := place{block: r.Destination.Head.Number + 1}
+	if r.result != nil {
+		before = r.delivery
+	}
+	if !r.wasFilled && r.result != nil && r.result.Outcome != protocol.Voided {
+		return nil, nil
+	}
+	return r.fillOf(ctx, &transfer.Offer{Lot: lot.ID, Place: r.entry.Number() - lot.First, Lane: r.entry.Lane}, before, r.wasFilled)
+}
+
+// fillOf returns the last fill of a payment before some place on Brindle. Unless one is known to exist, it asks the state first.
+func (s *Snapshot) fillOf(ctx context.Context, offer *transfer.Offer, before place, exists bool) (*transfer.Filling, error) {
+	v, bit, lot := s.Destination, int(offer.Place), s.fills[offer.Lot]
+	if lot == nil {
+		lot = new(lotFills)
+		s.fills[offer.Lot] = lot
+	}
+	if !exists && lot.unpaid == nil {
+		fill, err := v.FillOf(ctx, v.Head.Hash, offer.Lot)
+		if err != nil {
+			return nil, v.Named(err)
+		}
+		lot.unpaid = fill.Unpaid
+	}
+	if !exists && lot.unpaid.Bit(bit) == 0 {
+		return nil, nil
+	}
+	paid := func(fill loggedFill) bool { return fill.Paid.Bit(bit) == 1 }
+	if !slices.ContainsFunc(lot.found, paid) {
+		from := v.Head.Number
+		if exists {
+			from = min(from, before.block)
+		}
+		err := v.SearchBack(ctx, reading.Filter(v.Ends(), bridge.FilledTopic, offer.Lot), from, func(log *types.Log) (bool, error) {
+			filled, err := bridge.ParseFilled(log)
+			fill := loggedFill{filled, placeOf(log)}
+			if err != nil || !paid(fill) || (exists && !before.isAfter(fill.place)) {
+				return false, err
+			}
+			lot.found = append(lot.found, fill)
+			return true, nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("a filler has paid lot %s, but its transaction was not found: %w", offer.Lot, err)
+		}
+	}
+	fill := lot.found[slices.IndexFunc(lot.found, paid)]
+	if !before.isAfter(fill.place) { // It paid a deposit that had been passed over as void.
+		return nil, nil
+	}
+	return &transfer.Filling{Filler: fill.Filler, Tx: s.destinationTx(fill.tx, fill.block, offer.Lane)}, nil
+}
+
+// addUnbackedFill adds its fill to a fast deposit that a reorg has removed, unless another transaction has made the same deposit.
+func (tr *tracer) addUnbackedFill(ctx context.Context, reorged, was *transfer.Transfer) error {
+	if was.Offer == nil {
+		return nil
+	}
+	s, err := tr.snapshot(ctx, protocol.Deposits)
+	if err != nil {
+		return err
+	}
+	if reorged.PaidBy != (common.Hash{}) {
+		other, err := receiptOf(ctx, s.Source, reorged.PaidBy)
+		if err != nil || slices.ContainsFunc(other.events, func(event bridge.Event) bool {
+			queued, _ := event.Value.(bridge.Queued)
+			lot, _ := queued.Lot()
+			return lot.ID == was.Offer.Lot
+		}) {
+			return err
+		}
+	}
+	fill, err := s.fillOf(ctx, was.Offer, place{block: s.Destination.Head.Number + 1}, false)
+	if fill != nil {
+		reorged.Kind, reorged.Sender, reorged.Recipient, reorged.Amount, reorged.Offer = was.Kind, was.Sender, was.Recipient, was.Amount, was.Offer
+		reorged.SetFill(*fill)
+	}
+	return err
+}
