@@ -48,6 +48,7 @@ var servesAll = map[Role]bool{
 	Monitor:     true,
 	Coordinator: true,
 	Filler:      true,
+	API:         true,
 }
 
 // processesOf lists the processes that run one service.

@@ -65,18 +65,20 @@ func (w *wiring) monitorConfig(m Member) any {
 
 func (w *wiring) apiConfig(m Member) any {
 	config := api.DefaultConfig()
-	config.Deployment, config.DataDir, config.Retention.Duration = shared(w.deploymentFile()), dataDir, w.Scenario.API.Retention.Duration
+	config.Deployment, config.DataDir, config.Retention.Duration = shared(networkFile), dataDir, w.Scenario.API.Retention.Duration
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.GatewayURLs = URLs(w.WithRole(Gateway))
-	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
-		validators := w.Validators(protocol.Side(chain))
+	read := func(chain protocol.Side, ledger *api.NodeConfig) {
+		validators := w.Validators(chain)
 		ledger.URLs = declared(w.dialAll(m, validators))
 		if !w.Linked {
 			ledger.PublicURLs = URLs(validators)
 		}
-		ledger.MaxHeadAge.Duration = max(w.Shape.APIHeadAge, api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
+		ledger.MaxHeadAge.Duration = max(w.Shape.APIHeadAge, api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(chain).BlockTime.Duration)
 	}
+	read(protocol.Ashgrove, &config.Ashgrove)
+	config.Brindle, config.Routes = tables(w, config.Brindle, func(ledger *api.NodeConfig) { read(protocol.Brindle, ledger) })
 	return &config
 }
 

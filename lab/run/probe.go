@@ -29,7 +29,7 @@ func (r *run) probe(ctx context.Context, route *network.Plan, report *Report) {
 	report.AuditSeconds += time.Since(began).Round(time.Millisecond).Seconds()
 	for _, replica := range route.WithRole(network.API) {
 		for _, chain := range protocol.Sides {
-			url := fmt.Sprintf("%s/v1/transfers/%s/0/%d", replica.URL(), chain.Outbound(), max(route.Scenario.Flooded(chain), 1))
+			url := fmt.Sprintf("%s/v1/transfers/%s/0/%d", route.Route().Under(replica.URL())[0], chain.Outbound(), max(route.Scenario.Flooded(chain), 1))
 			err := get(ctx, url)
 			for err != nil && service.Sleep(ctx, time.Second) {
 				err = get(ctx, url)

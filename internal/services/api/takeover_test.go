@@ -82,8 +82,11 @@ func TestAReceiverMissesNothingAcrossATakeover(t *testing.T) {
 				t.Fatalf("%q is missing from %q", summary(want), to.log)
 			}
 			got := *added[i].Transfer
-			if got.IsVersion1, got.Explanation, got.Debt = false, want.Transfer.Explanation, want.Transfer.Debt; got.Refund != nil {
-				got.Refund.IsVersion1 = false
+			got.Explanation, got.Debt = want.Transfer.Explanation, want.Transfer.Debt
+			for leg := &got; leg != nil; leg = leg.Refund { // Version 1 had none of these fields.
+				if leg.IsVersion1, leg.Route, leg.Source.LedgerName = false, "", ""; leg.Destination != nil {
+					leg.Destination.LedgerName = ""
+				}
 			}
 			if want.Type == string(index.BecameFinal) && !reflect.DeepEqual(got, *want.Transfer) {
 				t.Errorf("%q has %+v, and version 1 would have sent %+v", summary(want), got, *want.Transfer)

@@ -443,28 +443,45 @@ export interface components {
             closing: components["schemas"]["Balance"];
             /** @description What the Escrow owes the account. It is all zeros on Brindle. */
             debt: components["schemas"]["Debts"];
-            /** @description The account's transfers from this ledger that reached their recipients. */
+            /** @description The account's transfers from this ledger that reached their recipients, or repaid their fillers. */
             delivered: components["schemas"]["Total"];
             /** @description The bridge's fees for sent, in the ledger's native token, whoever paid them. Gas is not included. */
             fees_wei: string;
+            /** @description Paid to the account by fillers of fast deposits, less their fees. Those deposits are not in received. */
+            filled: components["schemas"]["Total"];
             /** @description The same when the period ended. */
             in_flight: components["schemas"]["Total"];
             /** @description The account's transfers from this ledger that were on their way, or on their way back, when the period began. */
             in_flight_before: components["schemas"]["Total"];
             /** @description Transfers to the account on this ledger that were on their way when the period ended. */
             incoming: components["schemas"]["Total"];
+            /**
+             * @description The ledger's name in the network.
+             * @example cedar
+             */
+            ledger_name: string;
             /** @description What a wind-down kept back from the payments to the account. */
             loss: string;
             /** @description At the last block before the period. */
             opening: components["schemas"]["Balance"];
+            /** @description Paid by the account, on top of sent, for having its orders submitted. */
+            order_fees: components["schemas"]["Total"];
+            /** @description Paid to the account as the fees of orders. */
+            order_fees_earned: components["schemas"]["Total"];
             /** @description The change of balance that the bridge's transfers do not explain, such as instant payments and other token transfers. It is worked out by subtraction, and checks nothing. Absent unless both balances are known. */
             outside?: string;
             /** @description The account's transfers from this ledger that became debts, or whose refunds did. */
             owed: components["schemas"]["Total"];
+            /** @description The account's onward burns that reached Ashgrove, and its onward deposits that were paid to their refund addresses. */
+            passed_on: components["schemas"]["Total"];
             /** @description Minted or released to the account. */
             received: components["schemas"]["Total"];
             /** @description The account's deposits that were paid back to it. */
             refunded: components["schemas"]["Total"];
+            /** @description Minted to the account for the fills that it made. What it paid for them counts as outside. */
+            repaid: components["schemas"]["Total"];
+            /** @description Paid to the account as the refund address of onward transfers. */
+            returned: components["schemas"]["Total"];
             /** @description Paid to the account by deliveries that a repair has since rewound: forgeries, and copies of voided transfers. */
             rewound: components["schemas"]["Total"];
             /** @description Deposited or burned by the account. */
@@ -506,12 +523,16 @@ export interface components {
             earlier_bridges?: Hex[] | null;
             earlier_helpers?: Hex[] | null;
             explorer?: string;
+            fills?: Hex;
+            forwarder?: Hex;
             governance?: Hex;
             inbox?: Hex;
             makes_empty_blocks?: boolean;
+            modules?: Hex[] | null;
             name?: string;
             reader?: Hex;
             references?: Hex;
+            rows?: Hex;
             /** @description Public nodes that a wallet may use. */
             rpc?: string[];
             slot?: Hex;
@@ -572,8 +593,12 @@ export interface components {
             explorer?: string;
             /** @description The fee for one transfer in each lane. */
             fees_wei: string[];
+            fills?: Hex;
+            forwarder?: Hex;
             governance: Hex;
             inbox: Hex;
+            /** @description The contracts to which bridge passes some of its calls. */
+            modules?: Hex[];
             /**
              * @description The chain's name, for showing to people.
              * @example Ethereum
@@ -581,6 +606,7 @@ export interface components {
             name: string;
             reader?: Hex;
             references: Hex;
+            rows?: Hex;
             /** @description Public nodes that a wallet may use. */
             rpc: string[];
             slot?: Hex;
@@ -640,9 +666,9 @@ export interface components {
              * @description The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers.
              */
             block: number;
-            /** @description That block's hash, for sent, delivered and final. */
+            /** @description That block's hash, unless the type is reorged, reorg or blocks. */
             block_hash?: Hex;
-            /** @description With hashes, each lane's newest final block. A final event of a later block is not voided. */
+            /** @description With hashes, each lane's newest final block. A final or fill_final event of a later block is not voided. */
             final_blocks?: number[];
             /** @description For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void. */
             hashes?: Hex[];
@@ -668,15 +694,29 @@ export interface components {
             /** @description The transfer as it is now, which may be past this event, except that a final shows a debt as that block left it. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
-             * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
+             * @description sent: in a block of its source. filled: a filler has paid its recipient. fill_final: that payment is deep enough to act on. delivered: consumed by its destination, or its debt settled, or paid back by the Forwarder. forwarded: an onward burn has gone on, and ends in the events of its second route. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
              * @enum {string}
              */
-            type: "sent" | "delivered" | "final" | "reorged" | "reorg" | "blocks";
+            type: "sent" | "filled" | "fill_final" | "delivered" | "forwarded" | "final" | "reorged" | "reorg" | "blocks";
         };
         Fate: {
             owed: string;
             paid: string;
             struck: string;
+        };
+        Fill: {
+            fee: string;
+            filler: Hex;
+            /** @description The payment is so deep in its own ledger that no reorg is expected to undo it. */
+            final: boolean;
+            /**
+             * @description What has become of the filler's money. not_repaid: the deposit was refunded. voided: a repair voided it. unbacked: a reorg removed it.
+             * @enum {string}
+             */
+            outcome: "waiting" | "repaid" | "not_repaid" | "voided" | "unbacked";
+            /** @description What the recipient got, which is the amount less the fee. */
+            received: string;
+            tx: components["schemas"]["Tx"];
         };
         Governance: {
             as_of: components["schemas"]["AsOf"];
@@ -860,9 +900,56 @@ export interface components {
             /** @description A name of up to 18 characters, or 0x and 18 bytes in hex. */
             series: string;
         };
+        Offer: {
+            /** @description That part of the amount, rounded down. If nobody fills, the recipient pays no fee. */
+            fee: string;
+            /**
+             * Format: int32
+             * @description The filler's fee, in hundredths of a percent.
+             */
+            fee_bps: number;
+            /**
+             * Format: date-time
+             * @description The last time at which a fill is taken.
+             */
+            fill_by: string;
+            /** Format: int64 */
+            lane: number;
+            /** @description The ID of the payments that one filler makes together. With place it names the deposit, and no reorg changes the two. */
+            lot: Hex;
+            /**
+             * Format: int64
+             * @description The deposit's index in its lot.
+             */
+            place: number;
+        };
         OneTransfer: {
             as_of: components["schemas"]["AsOf"];
             transfer: components["schemas"]["Transfer"];
+        };
+        Onward: {
+            /** @description The blocks of the second route of which deposit is true. */
+            as_of?: components["schemas"]["SecondAsOf"];
+            /**
+             * Format: int64
+             * @description That of the last ledger.
+             */
+            chain_id: number;
+            /** @description The second leg. Absent until it is forwarded, and while the reason is route. */
+            deposit?: components["schemas"]["Transfer"];
+            /**
+             * Format: date-time
+             * @description The last time at which it can go on. Absent unless the Forwarder has been paid.
+             */
+            forward_by?: string;
+            /** @description The transaction that sent it on. */
+            forwarded?: components["schemas"]["Tx"];
+            /** @description The transaction in which the Forwarder paid its refund address. */
+            returned?: components["schemas"]["Tx"];
+        };
+        OrderFee: {
+            amount: string;
+            recipient: Hex;
         };
         Progress: {
             /** Format: int64 */
@@ -1049,6 +1136,29 @@ export interface components {
             ready_at: string;
             target: Hex;
         };
+        SecondAsOf: {
+            /**
+             * Format: int64
+             * @description The height of the block of the Vault's chain.
+             */
+            ashgrove: number;
+            ashgrove_hash: Hex;
+            /** Format: date-time */
+            ashgrove_time: string;
+            /**
+             * Format: int64
+             * @description The height of the block of the Minter's chain.
+             */
+            brindle: number;
+            brindle_hash: Hex;
+            /** Format: date-time */
+            brindle_time: string;
+            /**
+             * Format: date-time
+             * @description The earlier of the two blocks' timestamps.
+             */
+            time: string;
+        };
         Signer: {
             /** @description Whose feed it claims to be. Absent until it has answered. */
             address?: Hex;
@@ -1105,6 +1215,7 @@ export interface components {
             from: string;
             /** @description What the figures leave out, in words. */
             notes?: string[];
+            route: string;
             /**
              * Format: date-time
              * @description The first second after the period.
@@ -1164,15 +1275,22 @@ export interface components {
             direction: "deposits" | "payouts";
             /**
              * Format: date-time
-             * @description When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers.
+             * @description When it should end, which is in the past if it is slightly overdue. Absent for an onward burn, if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers.
              */
             expected_at?: string;
             /** @description Where the money is and what comes next, in words for a customer. */
             explanation: string;
             /** @description The bridge's fee, in the source's native token, which the sending transaction paid. Gas is not included. Absent for a refund, for a transfer that is in no block, and where the index does not know it. */
             fee_wei?: string;
+            /** @description Present once a filler has paid the recipient, who keeps that whatever the stage. */
+            fill?: components["schemas"]["Fill"];
             /** @description It has ended, so deep that no reorg is expected to undo that. */
             final: boolean;
+            /**
+             * @description The ID of the onward burn that an onward deposit carries on. Absent if this replica cannot see one.
+             * @example cedar/payouts/0/5
+             */
+            first_leg?: string;
             /**
              * @description Direction, lane and number, after the route unless that is the first. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed.
              * @example deposits/0/17
@@ -1184,6 +1302,12 @@ export interface components {
             late?: boolean;
             /** @description The parts of ref, if it is a numbered reference. */
             numbered?: components["schemas"]["Numbered"];
+            /** @description Present if it is a fast deposit. */
+            offer?: components["schemas"]["Offer"];
+            /** @description Present if it is an onward burn, whose recipient is on another route's ledger. */
+            onward?: components["schemas"]["Onward"];
+            /** @description What a signed order's owner paid, on top of the amount, for having it submitted. */
+            order_fee?: components["schemas"]["OrderFee"];
             /** @description For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference. */
             paid_by?: Hex;
             /** @description What was really sent for it or its refund, if a wind-down has shared a loss. The amount stays its face value. */
@@ -1192,12 +1316,14 @@ export interface components {
              * @description What it waits for. Absent once it has ended.
              * @enum {string}
              */
-            reason?: "block" | "depth" | "quorum" | "delivery" | "cap" | "pause" | "token" | "backing" | "wind_down" | "repair";
+            reason?: "block" | "depth" | "quorum" | "delivery" | "cap" | "pause" | "token" | "backing" | "wind_down" | "repair" | "forward" | "return" | "route";
             recipient?: Hex;
             /** @description The sender's own label. Anyone can use any label: check the sender too. */
             ref?: Hex;
             /** @description The way back of a deposit that was skipped. */
             refund?: components["schemas"]["Transfer"];
+            /** @description Who gets the dollars on Ashgrove if an onward burn or an onward deposit goes no further. */
+            refund_to?: Hex;
             /**
              * @description Absent for a transaction that is pending or has failed, and is known only to the nodes.
              * @example cedar
@@ -1212,10 +1338,15 @@ export interface components {
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
             /**
-             * @description reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended.
+             * @description repaid: a filler paid the recipient the amount less its fee, and has been minted the deposit. arrived: an onward burn was minted on its last ledger. reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended.
              * @enum {string}
              */
-            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "held" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
+            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "held" | "forwarding" | "refunding" | "minted" | "released" | "repaid" | "arrived" | "refunded" | "owed" | "voided" | "failed" | "unknown";
+            /**
+             * @description The last ledger of an onward burn. Absent if the network has no route to it.
+             * @example cedar
+             */
+            to?: string;
             /** @description It was sent over the bridge that this one took over. This bridge gives its id to another transfer. */
             version1?: boolean;
             /** @description If it is voided, what became of its money before the repair. */
