@@ -20,7 +20,19 @@ func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfe
 	return c.engine.Status(ctx, tx)
 }
 
-// StatusOf describes the transfer that has an ID. Its errors are like those of Status.
+// Find is Status for a transaction of any route whose nodes are listed. It also returns the client of that route, or else this one.
+// The other routes are asked only if this one has no such transfer, or cannot tell, and each is given five seconds.
+func (c *Client) Find(ctx context.Context, tx common.Hash) (*Client, []transfer.Transfer, error) {
+	route, transfers, err := c.engine.Find(ctx, tx)
+	found, unlisted := c.On(route)
+	if unlisted != nil {
+		return c, nil, unlisted
+	}
+	return found, transfers, err
+}
+
+// StatusOf describes the transfer that has an ID, on the route that it names. An ID without a route is the first route's.
+// Its errors are like those of Status.
 func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
 	return c.engine.StatusOf(ctx, id)
 }
@@ -28,7 +40,7 @@ func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfe
 // WaitOptions adjust a wait. The zero value waits until the transfers have ended, and reports no progress.
 type WaitOptions = following.WaitOptions
 
-// Wait follows a transaction's transfers until all have ended, and returns them. Check their stages, because a
+// Wait follows a transaction's transfers until all have ended, and returns them. Check that each is Spendable, because a
 // transfer can end without paying its recipient. With an error, Wait returns the state that it last saw.
 //
 // A transaction that reverted is not the end of its order, which another may have carried or may yet carry. The error is

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -29,45 +30,81 @@ func progressLine(d protocol.Deployment, transfers []transfer.Transfer) string {
 }
 
 func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
-	var text strings.Builder
-	row := func(label, format string, args ...any) {
-		fmt.Fprintf(&text, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
-	}
-	crossing := func(t transfer.Transfer) {
-		row(d.Name(t.Direction.Source()), "%s", describeTx(t.Source))
-		if t.Signatures.Need > 0 {
-			row("signatures", "%s", t.Signatures)
-		}
-		if t.Destination != nil {
-			row(d.Name(t.Direction.Destination()), "%s", describeTx(*t.Destination))
-		}
-	}
+	var text description
 	for _, t := range transfers {
 		fmt.Fprintf(&text, "%s: %s\n", t.Stage, t.Explain(d))
 		if t.Kind != "" {
-			row(t.Kind, "%s, %s from %s to %s", t.ID, t.Amount, t.Sender, t.Recipient)
+			text.row(t.Kind, "%s, %s from %s to %s", t.ID, t.Amount, t.Sender, t.Recipient)
 		}
 		if t.Version1 {
-			row("bridge", "version 1, whose IDs this one uses again, so ask by the transaction")
+			text.row("bridge", "version 1, whose IDs this one uses again, so ask by the transaction")
 		}
-		crossing(t)
-		if t.Refund != nil {
-			row("refund", "%s", t.Refund.ID)
-			crossing(*t.Refund)
-		}
-		if t.Destination == nil && !t.Ended() && !t.Deadline.IsZero() {
-			row("deadline", "%s, after which it is refunded and not minted", t.Deadline.Format(time.RFC3339))
-		}
-		if t.PaidBy != (common.Hash{}) {
-			row("paid by", "%s", t.PaidBy)
-		}
-		if t.Version1 && t.Stage == transfer.Owed {
-			row("to finish", "trestle pay-debt %s", t.Leg().Recipient)
-		} else if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
-			row("to finish", "trestle relay %s", t.ID)
-		}
+		text.terms(t)
+		text.journey(t, [...]string{d.Name(protocol.Ashgrove), d.Name(protocol.Brindle)})
 	}
 	return text.String() + describeAsOf(d, transfers[0].AsOf)
+}
+
+type description struct{ strings.Builder }
+
+func (text *description) row(label, format string, args ...any) {
+	fmt.Fprintf(text, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+// terms has what was asked for beyond a payment.
+func (text *description) terms(t transfer.Transfer) {
+	if fee := t.OrderFee; fee != nil {
+		text.row("order fee", "%s more, to %s", fee.Amount, fee.Recipient)
+	}
+	if t.Onward != nil {
+		text.row("onward to", "%s", cmp.Or(t.To, fmt.Sprint("chain ", t.Onward.ChainID)))
+	}
+	if t.RefundTo != (common.Address{}) {
+		text.row("refund to", "%s", t.RefundTo)
+	}
+	if fill := t.Fill; fill != nil {
+		text.row("filled", "%s, after a fee of %s, by %s", fill.Received, fill.Fee, fill.Filler)
+		text.row("fill", "%s", describeTx(fill.Tx))
+	} else if t.Offer != nil && t.Destination == nil && !t.Ended() {
+		text.row("offer", "a fee of %s to whoever pays the recipient by %s", t.Offer.Fee, t.Offer.FillBy.Format(time.RFC3339))
+	}
+}
+
+// journey has the transactions of each leg, and what is left to do. The ledgers are named by side.
+func (text *description) journey(t transfer.Transfer, ledgers [2]string) {
+	for leg := &t; leg != nil; leg = leg.Refund {
+		if leg != &t {
+			text.row("refund", "%s", leg.ID)
+		}
+		text.row(ledgers[leg.Direction.Source()], "%s", describeTx(leg.Source))
+		if leg.Signatures.Need > 0 {
+			text.row("signatures", "%s", leg.Signatures)
+		}
+		if leg.Destination != nil {
+			text.row(ledgers[leg.Direction.Destination()], "%s", describeTx(*leg.Destination))
+		}
+	}
+	switch o := cmp.Or(t.Onward, new(transfer.Onward)); {
+	case o.Deposit != nil:
+		text.row("second leg", "%s", o.Deposit.ID)
+		text.journey(*o.Deposit, [...]string{ledgers[protocol.Ashgrove], t.To})
+		return
+	case o.Forwarded != nil:
+		text.row("forwarded", "%s", describeTx(*o.Forwarded))
+	case o.Returned != nil:
+		text.row("returned", "%s", describeTx(*o.Returned))
+	}
+	if t.Destination == nil && !t.Ended() && !t.Deadline.IsZero() {
+		text.row("deadline", "%s, after which it is refunded and not minted", t.Deadline.Format(time.RFC3339))
+	}
+	if t.PaidBy != (common.Hash{}) {
+		text.row("paid by", "%s", t.PaidBy)
+	}
+	if t.Version1 && t.Stage == transfer.Owed {
+		text.row("to finish", "trestle pay-debt %s", t.Leg().Recipient)
+	} else if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
+		text.row("to finish", "trestle relay %s", t.ID)
+	}
 }
 
 func describeAsOf(d protocol.Deployment, asOf transfer.AsOf) string {

@@ -14,7 +14,6 @@ import (
 
 	"trestle.example/trestle/internal/chain/books"
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -112,7 +111,7 @@ func (f *statementFlags) runForAccount(command *cobra.Command, account string) e
 func (f *statementFlags) fetch(ctx context.Context, query url.Values) (transfer.Statement, error) {
 	for try := 1; ; try++ {
 		var s transfer.Statement
-		err := f.api.getJSON(ctx, "/v1/statement", query, &s)
+		err := f.api.getJSON(ctx, onRoute(f.nodes.route, "/v1/statement"), query, &s)
 		missing := []string{s.Ashgrove.Opening.Missing, s.Ashgrove.Closing.Missing, s.Brindle.Opening.Missing, s.Brindle.Closing.Missing}
 		if err != nil || f.checks || try == statementTries || !slices.Contains(missing, transfer.NodeRateSpent) || !service.Sleep(ctx, time.Second) {
 			return s, err
@@ -141,15 +140,14 @@ func (f *statementFlags) check(ctx context.Context, statement *transfer.Statemen
 	group, ctx := errgroup.WithContext(ctx)
 	for _, side := range protocol.Sides {
 		group.Go(func() (err error) {
-			end, tip := contracts[side].End, statement.AsOf.Block(side)
-			nodes := ethrpc.DialQuorum(end.ChainID, [...][]string{f.nodes.ashgrove, f.nodes.brindle}[side]...)
+			end, nodes, tip, name := contracts[side].End, contracts[side].Nodes, statement.AsOf.Block(side), contracts[side].Route.Ledger(side)
 			defer nodes.Close()
 			header, err := nodes.HeaderByHash(ctx, tip.Hash)
 			if err != nil {
-				return fmt.Errorf("your nodes of %s do not show the API's block %d; run it again: %w", side, tip.Number, err)
+				return fmt.Errorf("your nodes of %s do not show the API's block %d; run it again: %w", name, tip.Number, err)
 			}
 			if evidence[side], err = books.Check(ctx, bridge.Bridge{RPC: nodes.Linked(header), End: end}, side, statement); err != nil {
-				return fmt.Errorf("%s could not be checked, so run it again: %w", side, err)
+				return fmt.Errorf("%s could not be checked, so run it again: %w", name, err)
 			}
 			return nil
 		})

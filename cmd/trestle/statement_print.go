@@ -17,11 +17,17 @@ func (s *checkedStatement) print(out io.Writer) error {
 	if !s.Final {
 		standing = "NOT FINAL"
 	}
+	var names protocol.Deployment
+	for side, end := range []*protocol.End{&names.Ashgrove, &names.Brindle} {
+		if side := protocol.Side(side); s.Book(side).Ledger != side.String() {
+			end.Name = s.Book(side).Ledger
+		}
+	}
 	fmt.Fprintf(table, "Statement of %s\nfrom %s up to %s\n%s, as of %s\n",
-		s.Account, s.From.Format(time.RFC3339), s.To.Format(time.RFC3339), standing, s.AsOf.Blocks(protocol.Deployment{}))
+		s.Account, s.From.Format(time.RFC3339), s.To.Format(time.RFC3339), standing, s.AsOf.Blocks(names))
 	for _, side := range protocol.Sides {
 		book := s.Book(side)
-		fmt.Fprintf(table, "\n%s\n", [...]string{"Dollars on Ashgrove", "Backed tokens on Brindle"}[side])
+		fmt.Fprintf(table, "\n%s on %s\n", [...]string{"Dollars", "Backed tokens"}[side], names.Name(side))
 		if evidence, isChecked := s.Check[side.String()]; isChecked {
 			table.checkedBalance(book, evidence)
 		} else {
@@ -48,6 +54,13 @@ func (t statementTable) line(label string, amount any, remark string) {
 
 func (t statementTable) total(label string, total transfer.Total) {
 	t.line(label, total.Amount, fmt.Sprintf("(%d)", total.Count))
+}
+
+// unusual leaves out a total of nothing.
+func (t statementTable) unusual(label string, total transfer.Total) {
+	if total.Count > 0 {
+		t.total(label, total)
+	}
 }
 
 func (t statementTable) end(label string, balance transfer.Balance, advice string) {
@@ -77,6 +90,12 @@ func (t statementTable) balance(book *transfer.Book) {
 func (t statementTable) checkedBalance(book *transfer.Book, evidence books.Evidence) {
 	t.line("  Opening balance", evidence.Opening, "")
 	t.movements(book)
+	if unbacked := evidence.Fills.In - min(evidence.Fills.In, book.Filled.Amount); unbacked > 0 {
+		t.line("+ Fills without deposits", unbacked, "")
+	}
+	if evidence.Fills.Out > 0 {
+		t.line("- Paid as a filler", evidence.Fills.Out, "")
+	}
 	if evidence.Instant > 0 {
 		t.line("- Instant payments", evidence.Instant, "")
 	}
@@ -96,16 +115,17 @@ func (t statementTable) checkedBalance(book *transfer.Book, evidence books.Evide
 
 func (t statementTable) movements(book *transfer.Book) {
 	t.total("- Sent", book.Sent)
+	t.unusual("- Orders' fees", book.OrderFees)
 	t.total("+ Received", book.Received)
-	if book.Refunded.Count > 0 {
-		t.total("+ Refunded", book.Refunded)
-	}
+	t.unusual("+ Paid by fillers", book.Filled)
+	t.unusual("+ Repaid as a filler", book.Repaid)
+	t.unusual("+ Orders' fees earned", book.OrderFeesEarned)
+	t.unusual("+ Refunded", book.Refunded)
+	t.unusual("+ Onward, returned", book.Returned)
 	if book.Debt.Paid > 0 {
 		t.line("+ Debts paid", book.Debt.Paid, "")
 	}
-	if book.Rewound.Count > 0 {
-		t.total("+ Paid, then rewound", book.Rewound)
-	}
+	t.unusual("+ Paid, then rewound", book.Rewound)
 	if book.Loss > 0 {
 		t.line("- Lost in the wind-down", book.Loss, "")
 	}
@@ -115,11 +135,10 @@ func (t statementTable) transfers(book *transfer.Book) {
 	t.total("  In flight before", book.InFlightBefore)
 	t.total("+ Sent", book.Sent)
 	t.total("- Delivered", book.Delivered)
+	t.unusual("- Passed on", book.PassedOn)
 	t.total("- Refunded", book.Refunded)
 	t.total("- Owed", book.Owed)
-	if book.Voided.Count > 0 {
-		t.total("- Voided", book.Voided)
-	}
+	t.unusual("- Voided", book.Voided)
 	t.total("= In flight", book.InFlight)
 	remark := ""
 	if book.Unpriced > 0 {

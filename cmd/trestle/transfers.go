@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/protocol"
 )
 
 // selectingFlags are passed on as the API's parameters of the same names.
@@ -21,7 +23,7 @@ var selectingFlags = []struct {
 	name, usage string
 	isAddress   bool
 }{
-	{"address", "sent or received by this `account`", true},
+	{"address", "sent or received by this `account`, or with it as the refund address", true},
 	{"sender", "sent by this `account`", true},
 	{"recipient", "sent to this `account`", true},
 	{"ref", "with this `reference`; add --sender, since anyone can use any", false},
@@ -31,6 +33,7 @@ var selectingFlags = []struct {
 
 type transfersFlags struct {
 	api                   replicas
+	route string
 	period                periodFlags
 	isLate, isCSV, isJSON bool
 	limit                 int
@@ -57,6 +60,7 @@ func transfersCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	f.api.register(flags)
+	registerRoute(flags, &f.route)
 	f.period.register(flags)
 	for _, flag := range selectingFlags {
 		flags.String(flag.name, "", flag.usage)
@@ -98,8 +102,16 @@ func (f *transfersFlags) query(command *cobra.Command) (url.Values, error) {
 	return query, f.period.addTo(query)
 }
 
+// onRoute returns the API's path for a route. No name means the first.
+func onRoute(name, path string) string {
+	if name == "" {
+		return path
+	}
+	return protocol.Route{Name: url.PathEscape(name)}.Prefix() + path
+}
+
 func (f *transfersFlags) export(ctx context.Context, query url.Values, out io.Writer) error {
-	return f.api.get(ctx, "/v1/transfers.csv", query, exportSilence, func(body io.Reader) error {
+	return f.api.get(ctx, onRoute(f.route, "/v1/transfers.csv"), query, exportSilence, func(body io.Reader) error {
 		if _, err := io.Copy(out, body); err != nil {
 			return fmt.Errorf("the export is incomplete, so run it again: %w", err)
 		}
@@ -114,7 +126,7 @@ func (f *transfersFlags) list(ctx context.Context, query url.Values, out, remark
 	for more := true; more; more = page.Next != "" && listed < f.limit {
 		page = api.TransferPage{}
 		query.Set("limit", strconv.Itoa(min(f.limit-listed, 100)))
-		if err := f.api.getJSON(ctx, "/v1/transfers", query, &page); err != nil {
+		if err := f.api.getJSON(ctx, onRoute(f.route, "/v1/transfers"), query, &page); err != nil {
 			return err
 		}
 		query.Set("cursor", page.Next)
@@ -147,6 +159,12 @@ func printTransferRow(table io.Writer, t api.Transfer, isFirst bool) {
 	}
 	if t.Reason != "" {
 		stage += ", waits for " + string(t.Reason)
+	}
+	if t.Fill != nil {
+		stage += ", filled with " + t.Fill.Received.String()
+	}
+	if t.Onward != nil {
+		stage += ", onward to " + cmp.Or(t.To, fmt.Sprint("chain ", t.Onward.ChainID))
 	}
 	if t.IsLate {
 		stage += ", late"

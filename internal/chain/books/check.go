@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -26,8 +27,11 @@ type Evidence struct {
 	Closing protocol.Amount `json:"closing"`
 	// IsDerived means that the nodes lacked old state, so a balance was worked back from a later one by the events between.
 	IsDerived bool `json:"derived"`
-	// Bridge has the Transfer events with the custodian, and on Brindle the mints and burns. Other has the rest.
+	// Bridge has the Transfer events with the bridge's contracts, and on Brindle the mints and burns. Fills and Fees have those
+	// of fills and of orders' fees, and Other has the rest.
 	Bridge Moved `json:"bridge"`
+	Fills  Moved `json:"fills"`
+	Fees   Moved `json:"fees"`
 	Other  Moved `json:"other"`
 	// Instant is the part of Other.Out that the account paid through the Minter.
 	Instant protocol.Amount `json:"instant"`
@@ -55,7 +59,11 @@ func Check(ctx context.Context, contract bridge.Bridge, side protocol.Side, stat
 		return Evidence{}, fmt.Errorf("find the period's first block: %w", err)
 	}
 	opening, closing := r.balance(ctx, before).Amount, r.balance(ctx, last).Amount
-	e, err := r.events(ctx, before, last)
+	known, err := r.asides(ctx, statement.Book(side), before, last)
+	if err != nil {
+		return Evidence{}, err
+	}
+	e, err := r.events(ctx, known, before, last)
 	if err != nil {
 		return Evidence{}, err
 	}
@@ -63,7 +71,7 @@ func Check(ctx context.Context, contract bridge.Bridge, side protocol.Side, stat
 		if latest.Amount == nil {
 			return Evidence{}, errors.New(latest.Missing)
 		}
-		since, err := r.events(ctx, last, tip)
+		since, err := r.events(ctx, asides{}, last, tip)
 		if err != nil {
 			return Evidence{}, err
 		}
@@ -81,7 +89,7 @@ func Check(ctx context.Context, contract bridge.Bridge, side protocol.Side, stat
 
 // change wraps around if it is negative.
 func (e *Evidence) change() protocol.Amount {
-	return e.Bridge.In + e.Other.In - e.Bridge.Out - e.Other.Out
+	return e.Bridge.In + e.Fills.In + e.Fees.In + e.Other.In - e.Bridge.Out - e.Fills.Out - e.Fees.Out - e.Other.Out
 }
 
 func (e *Evidence) compare(book *transfer.Book) {
@@ -92,11 +100,14 @@ func (e *Evidence) compare(book *transfer.Book) {
 	}
 	paid := book.PaidIn()
 	// In a wind-down the Escrow rounds down once for several payouts, and the statement rounds each.
-	if book.Loss > 0 && e.Bridge.In-paid < protocol.Amount(book.Received.Count+book.Refunded.Count+book.Rewound.Count) {
+	if book.Loss > 0 && e.Bridge.In-paid < protocol.Amount(book.Received.Count+book.Refunded.Count+book.Returned.Count+book.Rewound.Count) {
 		paid = e.Bridge.In
 	}
 	expect("what the account sent", &book.Sent.Amount, e.Bridge.Out)
 	expect("what the bridge paid to the account", &paid, e.Bridge.In)
+	expect("what fillers paid to the account", &book.Filled.Amount, min(e.Fills.In, book.Filled.Amount)) // The rest had no deposits.
+	expect("what it paid for its orders", &book.OrderFees.Amount, e.Fees.Out)
+	expect("what orders paid to it", &book.OrderFeesEarned.Amount, e.Fees.In)
 	expect("the opening balance", book.Opening.Amount, e.Opening)
 	expect("the closing balance", book.Closing.Amount, e.Closing)
 	if sum := e.Opening + e.change(); sum != e.Closing {
@@ -114,55 +125,76 @@ func (r reader) balance(ctx context.Context, at transfer.Block) transfer.Balance
 	return BalanceAt(ctx, r.RPC, r.Token, r.account, at)
 }
 
-// events sums the account's events after one block, up to another.
-func (r reader) events(ctx context.Context, after, last transfer.Block) (e Evidence, _ error) {
-	each := func(contract common.Address, topics [][]common.Hash, add func(*types.Log) error) ethrpc.Task {
-		return func(ctx context.Context) error {
-			query := ethereum.FilterQuery{Addresses: []common.Address{contract}, Topics: topics}
-			for page, err := range ethrpc.Pages(ctx, r.RPC, query, after.Number+1, last.Number) {
-				for i := 0; err == nil && i < len(page.Logs); i++ {
-					err = add(&page.Logs[i])
-				}
-				if err != nil {
-					return fmt.Errorf("read the account's events: %w", err)
-				}
-			}
-			return nil
+// each visits the logs after one block, up to another.
+func (r reader) each(ctx context.Context, contracts []common.Address, topics [][]common.Hash, after, last transfer.Block, visit func(*types.Log) error) error {
+	for page, err := range ethrpc.Pages(ctx, r.RPC, ethereum.FilterQuery{Addresses: contracts, Topics: topics}, after.Number+1, last.Number) {
+		for i := 0; err == nil && i < len(page.Logs); i++ {
+			err = visit(&page.Logs[i])
 		}
+		if err != nil {
+			return fmt.Errorf("read the account's events: %w", err)
+		}
+	}
+	return nil
+}
+
+// events sums the account's events after one block, up to another.
+func (r reader) events(ctx context.Context, known asides, after, last transfer.Block) (e Evidence, _ error) {
+	isCustodian := func(party common.Address) bool {
+		return party == r.Custodian || (r.side == protocol.Brindle && party == common.Address{})
+	}
+	sumOut := func(with dealing, amount protocol.Amount) *protocol.Amount {
+		switch {
+		case isCustodian(with.party) || slices.Contains(r.Ends(), with.party): // An order that the token authorizes goes through the Vault.
+			return &e.Bridge.Out
+		case take(known.feesPaid, with, amount):
+			return &e.Fees.Out
+		case known.fills[dealing{with.tx, r.account}]:
+			return &e.Fills.Out
+		}
+		return &e.Other.Out
+	}
+	sumIn := func(with dealing, amount protocol.Amount) *protocol.Amount {
+		switch {
+		case isCustodian(with.party) || (with.party == r.Forwarder && with.party != common.Address{}):
+			return &e.Bridge.In
+		case take(known.feesEarned, with.tx, amount):
+			return &e.Fees.In
+		case known.fills[with]:
+			return &e.Fills.In
+		}
+		return &e.Other.In
 	}
 	const fromTopic, toTopic = 1, 2
-	sumTransfers := func(otherParty int, ofBridge, other *protocol.Amount) func(*types.Log) error {
-		return func(log *types.Log) error {
-			event, err := erc20.UnpackTransferEvent(log)
-			if err != nil || event.Value == nil || !event.Value.IsInt64() {
-				return errors.New("the node sent a Transfer event that no dollar token logs")
-			}
-			sum := other
-			if party := common.BytesToAddress(log.Topics[otherParty][:]); party == r.Custodian || (r.side == protocol.Brindle && party == common.Address{}) {
-				sum = ofBridge
-			}
-			*sum += protocol.Amount(event.Value.Uint64())
-			return nil
+	account := []common.Hash{common.BytesToHash(r.account[:])}
+	transfers := func(otherParty int, sum func(dealing, protocol.Amount) *protocol.Amount, topics ...[]common.Hash) ethrpc.Task {
+		return func(ctx context.Context) error {
+			return r.each(ctx, []common.Address{r.Token}, topics, after, last, func(log *types.Log) error {
+				event, err := erc20.UnpackTransferEvent(log)
+				if err != nil || event.Value == nil || !event.Value.IsInt64() {
+					return errors.New("the node sent a Transfer event that no dollar token logs")
+				}
+				amount := protocol.Amount(event.Value.Uint64())
+				*sum(dealing{log.TxHash, common.BytesToAddress(log.Topics[otherParty][:])}, amount) += amount
+				return nil
+			})
 		}
 	}
-	account := []common.Hash{common.BytesToHash(r.account[:])}
-	tasks := []ethrpc.Task{
-		each(r.Token, [][]common.Hash{{transferTopic}, account}, sumTransfers(toTopic, &e.Bridge.Out, &e.Other.Out)),
-		each(r.Token, [][]common.Hash{{transferTopic}, nil, account}, sumTransfers(fromTopic, &e.Bridge.In, &e.Other.In)),
-	}
-	instant := make([]protocol.Amount, len(r.Ends()))
-	for i := 0; r.side == protocol.Brindle && i < len(instant); i++ {
-		tasks = append(tasks, each(r.Ends()[i], [][]common.Hash{{paidTopic}, account}, func(log *types.Log) error {
-			event, err := bridge.Minter.UnpackPaidEvent(log)
-			for at := 0; err == nil && at+protocol.PaymentSize <= len(event.Payments); at += protocol.PaymentSize {
-				instant[i] += protocol.Amount(protocol.Uint40(event.Payments[at+common.AddressLength:]))
-			}
-			return err
-		}))
+	tasks := []ethrpc.Task{transfers(toTopic, sumOut, []common.Hash{transferTopic}, account), transfers(fromTopic, sumIn, []common.Hash{transferTopic}, nil, account)}
+	if r.side == protocol.Brindle {
+		tasks = append(tasks, func(ctx context.Context) error {
+			return r.each(ctx, r.Ends(), [][]common.Hash{{paidTopic}, account}, after, last, func(log *types.Log) error {
+				event, err := bridge.Minter.UnpackPaidEvent(log)
+				for at := 0; err == nil && at+protocol.PaymentSize <= len(event.Payments); at += protocol.PaymentSize {
+					e.Instant += protocol.Amount(protocol.Uint40(event.Payments[at+common.AddressLength:]))
+				}
+				return err
+			})
+		})
 	}
 	err := r.RPC.Parallel(ctx, tasks...)
-	for _, amount := range instant {
-		e.Instant += amount
+	for _, throughVault := range known.feesPaid {
+		e.Bridge.Out, e.Fees.Out = e.Bridge.Out-throughVault, e.Fees.Out+throughVault
 	}
 	return e, err
 }
