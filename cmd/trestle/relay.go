@@ -32,7 +32,7 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 		if err != nil {
 			return err
 		}
-		transfers, err := relay.Deliver(ctx, w.Client, key, tx, w.watchingNamed(args[0], named, false))
+		transfers, err := relay.Deliver(ctx, w.Client, key, tx, w.watchingNamed(args[0], named, waitFlags{}))
 		if err != nil {
 			return err
 		}

@@ -176,7 +176,7 @@ func (s *sendCommand) pay(ctx context.Context, w *wallet, bridge payer, key clie
 // follow returns the transfer of an order that is in a block. It has no stage if that is not known.
 func (s *sendCommand) follow(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order, sent client.Sent) (transfer.Transfer, error) {
 	if s.waits() {
-		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
+		paid, err := bridge.Pay(ctx, key, order, s.options(w))
 		// Pay does not know that this run may have sent something, even if another paid.
 		if errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrVersion1) {
 			reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")

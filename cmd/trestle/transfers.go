@@ -33,7 +33,7 @@ var selectingFlags = []struct {
 
 type transfersFlags struct {
 	api                   replicas
-	route string
+	route                 string
 	period                periodFlags
 	isLate, isCSV, isJSON bool
 	limit                 int
