@@ -112,7 +112,7 @@ var bugs = []plantedBug{
 	},
 	{
 		"a monitor that pauses one ledger only", "internal/services/monitor/judge/incidents.go",
-		"f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))", "f.Side == side", "robbed and open",
+		"f.Side == side || (f.Kind.pausesBothEnds() && f.Cures >= heads.Expected(f.Side))", "f.Side == side", "robbed and open",
 	},
 	{
 		"a monitor that believes the cures that a resume names", "internal/services/monitor/judge/pair.go",

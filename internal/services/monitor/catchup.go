@@ -50,6 +50,10 @@ func (m *Monitor) catchUp(ctx context.Context, ready [2]bool, now time.Time) {
 			w.tracedAt = now
 			begin(tracing, func() errand { return m.traceErrand(w, oldest, now) })
 		}
+		begin(weighingForwarder, func() errand { return m.forwarderErrand(w, now) })
+		if !searching {
+			begin(matchingRepayments, func() errand { return m.matchErrand(w, oldest, now) })
+		}
 		begin(followingTag, func() errand { return m.tagErrand(w) })
 		if m.needsBlock(w.side, now) {
 			begin(nudging, func() errand { return w.pauser.nudge(ctx, now) })

@@ -30,6 +30,8 @@ const (
 	inspecting
 	testingKey
 	readingBacklogs
+	weighingForwarder
+	matchingRepayments
 )
 
 // errandID names a kind of errand, of which at most one is out at a time.

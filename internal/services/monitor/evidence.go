@@ -50,7 +50,7 @@ func (f *follower) explain(ctx context.Context, source *follower, finding *judge
 		for number := run.First(); number <= run.End.Count && len(finding.Details) <= maxExamples; number++ {
 			truth := "has no final entry of that number"
 			if i := slices.IndexFunc(truths, func(r bridge.Run) bool { return r.Has(number) }); i >= 0 && number <= final {
-				if truths[i].Entry(number) == run.Entry(number) {
+				if truths[i].Entry(number).Bare() == run.Entry(number).Bare() {
 					continue
 				}
 				truth = fmt.Sprintf("has %s, in block %d", describe(truths[i].Entry(number)), truths[i].Block)
@@ -66,7 +66,14 @@ func (f *follower) explain(ctx context.Context, source *follower, finding *judge
 }
 
 func describe(e protocol.Entry) string {
-	if e.Kind == protocol.Burn && e.Sender == (common.Address{}) && e.Detail == 0 {
+	switch lot, hasLot := e.Lot(); {
+	case hasLot:
+		return fmt.Sprintf("a fast deposit of %s from %s to %s (lot %s)", e.Amount, lot.Sender, e.Recipient, lot.ID)
+	case e.Kind == protocol.FastDeposit:
+		return fmt.Sprintf("a fast deposit of %s to %s (header %x)", e.Amount, e.Recipient, e.AppendHeader(nil))
+	case e.Kind.IsOnward():
+		return fmt.Sprintf("an %s of %s to %s, refundable to %s (detail %d)", e.Kind, e.Amount, e.Recipient, e.Sender, e.Detail)
+	case e.Kind == protocol.Burn && e.Sender == (common.Address{}) && e.Detail == 0:
 		return fmt.Sprintf("a burn of %s to %s", e.Amount, e.Recipient)
 	}
 	return fmt.Sprintf("a %s of %s from %s to %s (detail %d)", e.Kind, e.Amount, e.Sender, e.Recipient, e.Detail)
@@ -93,6 +100,8 @@ func remedy(f judge.Finding) string {
 		return "The monitor keeps both ends paused until the Escrow is refilled, or the loss is shared."
 	case judge.FalseResume:
 		return "The monitor keeps this end paused until a resume names the cures that the other ledger has had."
+	case judge.ForwarderShort:
+		return "The monitor keeps the Vault paused until someone has sent the Forwarder what it lacks. Find the cause first."
 	case judge.Unverified:
 		return "The monitor keeps both ends paused until its node has caught up, or this end is resumed."
 	default:

@@ -31,6 +31,9 @@ type Bookmark struct {
 	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
 	// Untraced are final blocks that have not had their tokenCheck. Brindle needs one only with an issuer's token.
 	Untraced BlockRanges `json:"untraced,omitempty"`
+	// Unmatched are blocks of Brindle whose repayments of fillers have not been matched with fills. Listed is the last that was added.
+	Unmatched BlockRanges `json:"unmatched,omitempty"`
+	Listed    uint64      `json:"listed,omitempty"`
 	// Tagged is the newest block that was seen to be final by a tag. A reorg can replace any later one, even after its tokenCheck.
 	Tagged uint64 `json:"tagged,omitempty"`
 	// Nudged is one more than the nonce of the last transaction that asked the ledger for a block, or zero.
@@ -62,6 +65,7 @@ type follower struct {
 
 	replayFailures int // attempts in a row that could not read an old state
 	trace          traceState
+	match          matchState
 	// skippedTo is the newest head whose parent was not checked as a head.
 	skippedTo uint64
 
@@ -131,6 +135,7 @@ func (f *follower) adopt(next *follower, got headUpdate, now time.Time) {
 		f.skippedTo = f.head.Number
 	}
 	f.noteUntraced(got.extends)
+	f.noteUnmatched(got.extends)
 	f.noteMissed()
 	f.noteBlockTime(slices.Concat(got.finals, got.blocks))
 	f.cache.add(slices.Concat(got.finals, got.blocks)...)

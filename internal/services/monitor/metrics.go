@@ -28,6 +28,7 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 		paused      = gauge("paused", "1 if the bridge is paused at that block.")
 		reserve     = gauge("reserve_dollars", "The backing on Ashgrove, the supply on Brindle.")
 		slack       = gauge("slack_dollars", "Summed over both ledgers: the backing less what is due for the supply and what is in flight.")
+		forwarding  = gauge("forwarding_dollars", "What waits in the Forwarder, on Ashgrove.")
 		unverified  = gauge("unverified_dollars", "What the inbox has consumed beyond what the other node shows as final.")
 		capLeft     = gauge("daily_cap_left_dollars", "What the inbox may still consume today.")
 		scheduled   = gauge("scheduled_changes", "The changes that wait in the timelock, or have lapsed there.")
@@ -57,6 +58,7 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 				reserve.WithLabelValues(ledger).Set(dollars(own))
 				slack.WithLabelValues(ledger).Set(dollars(spare))
 			}
+			forwarding.WithLabelValues(ledger).Set(float64(w.forwarder.waiting) / float64(protocol.Unit))
 			unverified.WithLabelValues(ledger).Set(dollars(w.unverified()))
 			capLeft.WithLabelValues(ledger).Set(float64(w.status.Allowance.DailyRoom[0]) / float64(protocol.Unit))
 			phase.WithLabelValues(ledger).Set(float64(w.status.Phase))

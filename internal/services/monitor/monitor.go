@@ -48,13 +48,14 @@ type Monitor struct {
 // watcher holds everything that concerns one ledger: the checks of its inbox and books, and its pause.
 type watcher struct {
 	*follower
-	settings LedgerConfig
-	verifier *judge.DeliveryVerifier
-	lookup   outboxLookup // of the other ledger's outbox
-	review   review
-	pauser   *pauser
-	backlogs backlogWatch
-	reading  *headRead // nil unless one has outlasted its step
+	settings  LedgerConfig
+	verifier  *judge.DeliveryVerifier
+	lookup    outboxLookup // of the other ledger's outbox
+	review    review
+	pauser    *pauser
+	backlogs  backlogWatch
+	forwarder forwarderWatch
+	reading   *headRead // nil unless one has outlasted its step
 
 	unlistedEnds int // successors that the node has named, and the deployment file lacks
 	reachable    bool
@@ -157,7 +158,7 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	m.errands.send(ctx, m.watchers[protocol.Brindle].RPC, now)
 	for side, w := range m.watchers {
 		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.bookReads.err, w.rolesErr,
-			cmp.Or(w.reviewErr, w.trace.retries.err, w.tagErr, w.pauser.inspectErr)))
+			cmp.Or(w.reviewErr, w.trace.retries.err, w.match.retries.err, w.forwarder.retries.err, w.tagErr, w.pauser.inspectErr)))
 		if w.stepErr == nil {
 			w.failingSince = time.Time{}
 		} else if w.failingSince.IsZero() {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -66,12 +67,10 @@ func (l *ledgerReplay) flowsUpTo(last uint64) map[uint64]flow {
 			l.Outbox[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}
 			f := flows[run.Block]
 			for _, entry := range run.Entries {
-				switch entry.Kind {
-				case protocol.Deposit:
+				if entry.Kind.IsDeposit() {
 					f.deposits, f.deposited = f.deposits+1, f.deposited+int64(entry.Amount)
-				case protocol.Burn:
+				} else if entry.Kind.IsBurn() {
 					f.burned += int64(entry.Amount)
-				default:
 				}
 			}
 			flows[run.Block] = f
@@ -80,9 +79,14 @@ func (l *ledgerReplay) flowsUpTo(last uint64) map[uint64]flow {
 			l.Inbox[lane], l.Epochs[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}, run.epoch
 			ratio := l.ratioAt(placeOfRun(run.Run))
 			for i, entry := range run.Entries {
-				if run.Results[i].Outcome == protocol.Credited {
-					credit(run.Block, ratio, entry.Recipient, entry.Amount)
+				if result := run.Results[i]; result.Parcel != nil {
+					credit(run.Block, ratio, l.end.Forwarder, entry.Amount)
+				} else if result.Outcome == protocol.Credited {
+					credit(run.Block, ratio, cmp.Or(result.Filler, history.Payee(entry)), entry.Amount)
 				}
+			}
+			if l.repayments = append(l.repayments, run.Repayments()...); len(l.repayments) >= repaymentsAtOnce {
+				l.matchRepayments()
 			}
 		}
 	}
@@ -90,7 +94,19 @@ func (l *ledgerReplay) flowsUpTo(last uint64) map[uint64]flow {
 		l.Payments = paid.Serial
 		credit(paid.Block, l.ratioAt(paid.Place), paid.Creditor, paid.Amount)
 	}
+	l.matchRepayments()
 	return flows
+}
+
+// repaymentsAtOnce bounds those that a replay holds.
+const repaymentsAtOnce = 2_000
+
+// matchRepayments looks for the fill of each repayment that has been replayed since the last call.
+func (l *ledgerReplay) matchRepayments() {
+	unfilled, err := l.end.Unfilled(l.ctx, l.repayments, l.end.DeployedAt)
+	if l.repayments = nil; l.ok(l.side, err) {
+		l.Unfilled = append(l.Unfilled, unfilled...)
+	}
 }
 
 // ratioAt returns the ratio at which the Escrow paid at some place.

@@ -42,6 +42,8 @@ type Report struct {
 	Surplus protocol.Amount `json:"surplus"`
 	// Shortfall is what must be paid into the Escrow, once a repair has cancelled what it can.
 	Shortfall protocol.Amount `json:"shortfall"`
+	// Forwarder is set if the route has onward transfers.
+	Forwarder *Forwarder `json:"forwarder,omitempty"`
 	// Faults are problems that still exist at the last blocks audited. History lists those that have been resolved.
 	Faults  []Finding `json:"faults"`
 	History []Finding `json:"history"`
@@ -83,14 +85,16 @@ type Kind string
 
 // The kinds of finding. docs/audit.md explains each.
 const (
-	Unbacked    Kind = "unbacked"
-	Lost        Kind = "lost"
-	Diverged    Kind = "diverged"
-	BadDebt     Kind = "bad_debt"
-	Unexplained Kind = "unexplained"
-	Shortfall   Kind = "shortfall"
-	Unbooked    Kind = "unbooked"
-	Unshared    Kind = "unshared"
+	Unbacked       Kind = "unbacked"
+	Lost           Kind = "lost"
+	Diverged       Kind = "diverged"
+	BadDebt        Kind = "bad_debt"
+	Unexplained    Kind = "unexplained"
+	Shortfall      Kind = "shortfall"
+	Unbooked       Kind = "unbooked"
+	Unshared       Kind = "unshared"
+	Unfilled       Kind = "unfilled"
+	ForwarderShort Kind = "forwarder_short"
 )
 
 // Finding is one violation of the properties P1 to P3.
@@ -108,16 +112,24 @@ type Transfer struct {
 	Kind      string          `json:"kind"`
 	Lane      int             `json:"lane"`
 	Number    uint64          `json:"number"`
-	Sender    common.Address  `json:"sender"`
+	Sender    common.Address  `json:"sender"` // an onward transfer's refund address
 	Recipient common.Address  `json:"recipient"`
 	Amount    protocol.Amount `json:"amount"`
+	Lot       common.Hash     `json:"lot,omitzero"`         // of a fast deposit
+	LastChain uint64          `json:"last_chain,omitempty"` // of an onward burn
 }
 
 func (t Transfer) String() string {
 	if t.Kind == protocol.Burn.String() { // Its entry does not say whose it was.
 		return fmt.Sprintf("%s %d/%d of %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Recipient)
 	}
-	return fmt.Sprintf("%s %d/%d of %s from %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Sender, t.Recipient)
+	text := fmt.Sprintf("%s %d/%d of %s from %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Sender, t.Recipient)
+	if t.Lot != (common.Hash{}) {
+		text += fmt.Sprintf(" in lot %s", t.Lot)
+	} else if t.LastChain != 0 {
+		text += fmt.Sprintf(" on chain %d", t.LastChain)
+	}
+	return text
 }
 
 // Judge reports on a snapshot. It leaves out resolved problems from before the given blocks, but never a current fault.
@@ -130,7 +142,7 @@ func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 		Ashgrove: s.scope(protocol.Ashgrove, ashgroveFrom), Brindle: s.scope(protocol.Brindle, brindleFrom),
 		Waiting: j.reconciled.Waiting, Supply: s.Supply, InFlight: InFlight{j.reconciled.Minter.InFlight(), j.reconciled.Vault.InFlight()},
 		Backing: s.beyond(s.Owed), Owed: s.Owed, Booked: s.Booked, Surplus: s.beyond(j.reconciled.Claims),
-		Shortfall: j.reconciled.Shortfall, Faults: []Finding{}, History: []Finding{},
+		Shortfall: j.reconciled.Shortfall, Forwarder: s.Forwarder, Faults: []Finding{}, History: []Finding{},
 	}
 	if s.Ratio.IsShared() {
 		j.Ratio = &Ratio{amountOf(s.Ratio.Assets), amountOf(s.Ratio.Claims)}
@@ -205,7 +217,7 @@ func (j *judge) standing(promise string, kind Kind, side protocol.Side, format s
 }
 
 func promiseOf(kind protocol.Kind) string {
-	if kind == protocol.Burn {
+	if kind.IsBurn() {
 		return "P2"
 	}
 	return "P1"
@@ -215,7 +227,8 @@ func (j *judge) lane(inbox protocol.Side, lane int) {
 	source, result := inbox.Other(), j.reconciled.Inbox(inbox)
 	expected := result.Lanes[lane]
 	name := func(entry protocol.Entry, number uint64) *Transfer {
-		return &Transfer{entry.Kind.String(), lane, number, entry.Sender, entry.Recipient, entry.Amount}
+		lot, _ := entry.Lot()
+		return &Transfer{entry.Kind.String(), lane, number, entry.RefundTo(), entry.Recipient, entry.Amount, lot.ID, entry.LastChain()}
 	}
 
 	for _, bad := range expected.Unbacked {
@@ -247,7 +260,11 @@ func outcomeOf(consumed *history.Consumed) string {
 		return "skipped for a refund"
 	case consumed.Outcome == protocol.Parked:
 		return "recorded as owed"
-	case consumed.Kind == protocol.Deposit:
+	case consumed.Filler != common.Address{}:
+		return "minted to the filler " + consumed.Filler.Hex()
+	case consumed.Parcel != nil:
+		return "paid to the Forwarder"
+	case consumed.Kind.IsDeposit():
 		return "minted"
 	default:
 		return "paid"
@@ -290,6 +307,10 @@ func (j *judge) books() {
 	case j.reconciled.Unbooked > 0:
 		j.standing("P3", Unbooked, protocol.Ashgrove, "the claims are covered only by %s that the Escrow was given, and that no refill has booked", j.reconciled.Unbooked)
 	}
+	if f := j.Forwarder; f != nil && f.Shortfall > 0 {
+		j.standing("P2", ForwarderShort, protocol.Ashgrove, "the Forwarder %s is %s short of the %s in onward transfers that wait there",
+			s.contracts[protocol.Ashgrove].Forwarder, f.Shortfall, f.Waiting)
+	}
 	if j.Ashgrove.WindingDown && j.Ratio == nil {
 		j.standing("P3", Unshared, protocol.Ashgrove, "a wind-down has begun, and the Vault cannot resume until the loss is shared")
 	}
@@ -317,6 +338,11 @@ func (j *judge) replays() {
 			text := fmt.Sprintf("%s by %s more than the bridge's transfers explain", what, ledger.Replayed.Unexplained[block])
 			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.reconciled.IsBacked())
 		}
+	}
+	minter := j.snapshot.Ledgers[protocol.Brindle]
+	for _, repayment := range minter.Replayed.Unfilled {
+		place, text := history.Place{Block: repayment.Block, Tx: repayment.Tx}, repayment.String()+", and the nodes have no log of such a fill"
+		j.add(protocol.Brindle, Finding{Promise: "P1", Kind: Unfilled, Place: place, Text: text}, repayment.Block < max(minter.Status.RepairedAt, minter.Status.CorrectedAt))
 	}
 	if short := j.snapshot.openingShortfall(); short > 0 && j.reconciled.IsBacked() {
 		text := fmt.Sprintf("the backing fell by at least %s in a block whose logs do not show it, or the bridge opened that much short", short)

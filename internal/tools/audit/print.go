@@ -50,6 +50,9 @@ func (r *Report) String() string {
 	line("in flight  %s (%s to %s, %s to %s)", r.InFlight.total(), r.InFlight.Deposits, r.route.Name, r.InFlight.Payouts, r.route.Home)
 	line("backing    %s", r.Backing)
 	line("owed       %s (held by the Escrow, and not backing)", r.Owed)
+	if f := r.Forwarder; f != nil && f.Waiting > 0 {
+		line("onward     %s (in the Forwarder, and not backing; delivered since block %d)", f.Waiting, f.Since)
+	}
 	if r.Ratio != nil {
 		line("ratio      every claim is paid %s / %s of its face value", r.Ratio.Assets, r.Ratio.Claims)
 	}

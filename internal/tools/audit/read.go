@@ -45,6 +45,7 @@ type Snapshot struct {
 	history.History
 	Reconciliation *history.Reconciliation
 	Ledgers        [2]LedgerState // indexed by protocol.Side
+	Forwarder      *Forwarder     // nil if the route has none
 
 	isNewest  bool // The blocks were not named by the caller.
 	contracts Contracts
@@ -105,6 +106,10 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 	}
 	if l.err == nil && full != nil {
 		full.run(l, s)
+	} else {
+		head := s.Ledgers[protocol.Ashgrove].Head.Number
+		since := max(head-min(head, recentParcelBlocks), s.contracts[protocol.Ashgrove].DeployedAt)
+		s.weighForwarder(l, &bridge.ParcelBooks{Next: since}, since)
 	}
 	return l.err
 }

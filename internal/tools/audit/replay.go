@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,6 +50,10 @@ type Replayed struct {
 
 	// Unexplained is by how much, in each block, the token paid out or minted more than the bridge's own logs explain.
 	Unexplained map[uint64]protocol.Amount
+	// Unfilled are the repayments of fillers for which the Minter logged no fill.
+	Unfilled []bridge.Repayment
+	// Parcels are the Forwarder's. They are read apart from the rest, and may be further on.
+	Parcels *bridge.ParcelBooks
 	// Unread counts the blocks whose token logs the node refused. Anyone can fill a block with transfers of zero, and those
 	// logs have no topic to page by.
 	Unread uint64
@@ -101,7 +106,10 @@ func (r *Replay) run(l *lookups, s *Snapshot) {
 		if side == protocol.Ashgrove {
 			ledger.allPayments, ledger.corrections = payments, s.Corrections
 		}
-		r.resume(ledger)
+		if r.resume(ledger); side == protocol.Ashgrove {
+			ledger.Parcels = cmp.Or(ledger.Parcels, &bridge.ParcelBooks{Next: ledger.First})
+			s.weighForwarder(l, ledger.Parcels, ledger.First)
+		}
 		r.replay(ledger)
 		s.Ledgers[side].Replayed = &ledger.Replayed
 	}
@@ -171,6 +179,7 @@ type ledgerReplay struct {
 
 	queued, delivered [protocol.Lanes]*stream[epochRun]
 	payments          *stream[payment]
+	repayments        []bridge.Repayment // whose fills have yet to be looked for
 }
 
 type epochRun struct {

@@ -47,6 +47,14 @@ func rangeOf(creditor common.Address, s span) bridge.Range {
 	return bridge.Range{Creditor: creditor, Position: protocol.Amount(s.after), Amount: protocol.Amount(s.last - s.after)}
 }
 
+// Payee returns whom the Escrow pays or owes for an entry, unless that goes to the Forwarder.
+func Payee(e protocol.Entry) common.Address {
+	if e.Kind == protocol.OnwardBurn {
+		return e.RefundTo()
+	}
+	return e.Recipient
+}
+
 // reconcileDebts finds the ranges to restore and to strike.
 func (r *Reconciliation) reconcileDebts(h *History) {
 	lines := map[common.Address]*line{}
@@ -58,8 +66,9 @@ func (r *Reconciliation) reconcileDebts(h *History) {
 	}
 	for _, lane := range r.Vault.Lanes {
 		for _, payout := range lane.Unbacked {
-			if payout.Outcome == protocol.Parked || payout.isRepeat {
-				l := lineOf(payout.Recipient)
+			// What went to the Forwarder is nobody's payment on Ashgrove.
+			if payout.Outcome == protocol.Parked || payout.isRepeat && payout.Parcel == nil {
+				l := lineOf(Payee(payout.Entry))
 				l.unbacked = append(l.unbacked, payout)
 			}
 		}

@@ -50,12 +50,12 @@ func (m *laneMatcher) doubts(other *Channel, others []*Consumed) (doubts []Doubt
 		unbacked, strays := map[content]bool{}, map[content]bool{}
 		for _, delivery := range m.unbacked {
 			if delivery.Epoch <= uint64(epoch) {
-				unbacked[contentOf(delivery.Entry)] = true
+				unbacked[delivery.content().plain()] = true
 			}
 		}
 		for _, delivery := range others {
 			if delivery.Kind == protocol.Refund {
-				unbacked[depositRefundedBy(delivery.Entry)] = true
+				unbacked[refundClaim(delivery).plain] = true
 			}
 		}
 		var open numbers
@@ -67,14 +67,14 @@ func (m *laneMatcher) doubts(other *Channel, others []*Consumed) (doubts []Doubt
 			for _, d := range m.epochs {
 				for _, stray := range d.strays {
 					if d.epoch <= uint64(epoch) {
-						strays[contentOf(stray.Entry)] = true
+						strays[stray.content().plain()] = true
 					}
 				}
 			}
 		}
 		repairedAt := sync.OnceValue(func() uint64 { return other.Lanes[m.lane].Stamp(applied.Block) })
 		for sent := range m.sent(open) {
-			found, isDue := contentOf(sent.Entry), m.due.has(sent.After.Count)
+			found, isDue := sent.content().plain(), m.due.has(sent.After.Count)
 			if isDue && !unbacked[found] || !isDue && !strays[found] {
 				continue
 			}

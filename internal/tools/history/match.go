@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -10,28 +11,63 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// content is the part of an entry that survives a reorg, which changes its number and its detail. Equal transfers can only
-// be counted: if three were sent and two were carried out, one is still due.
+// content is the part of an entry that survives a reorg, which changes its number and its deadline, and so a fast deposit's
+// header. Equal transfers can only be counted: if three were sent and two were carried out, one is still due.
 type content struct {
 	kind              protocol.Kind
 	sender, recipient common.Address
 	amount            protocol.Amount
+	lastChain         uint64
+	// These two tell which fill a fast deposit repays.
+	lot   common.Hash
+	place uint64
 }
 
 // contentOf ignores a burn's sender. A true burn has none, and its recipient is paid whatever a thief puts there.
-func contentOf(e protocol.Entry) content {
-	if e.Kind == protocol.Burn {
-		e.Sender = common.Address{}
+func contentOf(e protocol.Entry, number uint64) content {
+	c := content{kind: e.Kind, sender: e.RefundTo(), recipient: e.Recipient, amount: e.Amount, lastChain: e.LastChain()}
+	if lot, found := e.Lot(); found {
+		c.lot, c.place = lot.ID, number-lot.First
+	} else if e.Kind == protocol.Burn {
+		c.sender = common.Address{}
 	}
-	return content{e.Kind, e.Sender, e.Recipient, e.Amount}
+	return c
 }
 
-// depositRefundedBy returns the deposit that a refund pays back. For any other entry, the result is blank.
-func depositRefundedBy(e protocol.Entry) content {
-	if e.Kind != protocol.Refund {
-		return content{}
+func (s Sent) content() content { return contentOf(s.Entry, s.After.Count) }
+
+func (c *Consumed) content() content { return contentOf(c.Entry, c.After.Count) }
+
+// plain makes deposits of every kind alike. After a reorg, a depositor may send the same payment again at another speed or fee.
+func (c content) plain() content {
+	if !c.kind.IsDeposit() {
+		return c
 	}
-	return content{protocol.Deposit, e.Recipient, e.Sender, e.Amount}
+	return content{kind: protocol.Deposit, sender: c.sender, recipient: c.recipient, amount: c.amount}
+}
+
+// claim is what a delivery can have settled: an entry with the content exact, or else one whose plain content is plain.
+// Either may be blank.
+type claim struct{ exact, plain content }
+
+// ownClaim is a delivery's claim on its own source.
+//
+// SECURITY: a mint to a filler settles only its own place in its own lot. Three keys can invent a lot around a true payment,
+// and fill that for next to nothing. The payment's recipient would then lose it.
+func ownClaim(c *Consumed) claim {
+	if c.Outcome == protocol.Credited && c.Filler != (common.Address{}) {
+		return claim{exact: c.content()}
+	}
+	return claim{c.content(), c.content().plain()}
+}
+
+// refundClaim is a refund's claim on the deposit that it pays back. Any other delivery has none.
+func refundClaim(c *Consumed) claim {
+	if c.Kind != protocol.Refund {
+		return claim{}
+	}
+	deposit := content{kind: protocol.Deposit, sender: c.Recipient, recipient: c.Sender, amount: c.Amount}
+	return claim{deposit, deposit}
 }
 
 // laneMatcher matches the deliveries in one lane of one direction with the source's entries.
@@ -86,7 +122,7 @@ func match(deposits, payouts *laneMatcher, closures []closure) {
 }
 
 func matchIncident(deposits, payouts *laneMatcher, ends [2]uint64) {
-	unmatched := deposits.byContent(deposits.byNumber(ends[protocol.Ashgrove]), deposits.own, contentOf)
+	unmatched := deposits.byContent(deposits.byNumber(ends[protocol.Ashgrove]), deposits.own, ownClaim)
 	var forged []span
 	for _, delivery := range unmatched {
 		if delivery.Outcome.Skipped() {
@@ -97,9 +133,9 @@ func matchIncident(deposits, payouts *laneMatcher, ends [2]uint64) {
 	payouts.due = payouts.due.minus(payouts.forgedRefunds)
 	deposits.unbacked = append(deposits.unbacked, unmatched...)
 
-	unmatched = payouts.byContent(payouts.byNumber(ends[protocol.Brindle]), payouts.own, contentOf)
+	unmatched = payouts.byContent(payouts.byNumber(ends[protocol.Brindle]), payouts.own, ownClaim)
 	// A reorg of Brindle can undo a skip whose refund was paid. The deposit then looks due, but is not.
-	unmatched = deposits.byContent(unmatched, deposits.refunds, depositRefundedBy)
+	unmatched = deposits.byContent(unmatched, deposits.refunds, refundClaim)
 	payouts.unbacked = append(payouts.unbacked, unmatched...)
 }
 
@@ -127,38 +163,49 @@ func (m *laneMatcher) byNumber(end uint64) (unmatched []*Consumed) {
 	return unmatched
 }
 
-// byContent matches each delivery with the oldest due entry of equal content within its bound, and returns those that have
-// none. It stops reading once all are matched. An invented delivery makes it read every due entry, since any could be its
-// equal, but it keeps none of them.
-func (m *laneMatcher) byContent(unmatched []*Consumed, limits bounds, key func(protocol.Entry) content) []*Consumed {
+// byContent matches each delivery with a due entry within its bound, and returns those that have none.
+func (m *laneMatcher) byContent(unmatched []*Consumed, limits bounds, claimOf func(*Consumed) claim) []*Consumed {
 	var settled []span
 	matched := map[*Consumed]bool{}
 	for i, limit := range limits {
-		waiting := map[content][]*Consumed{}
-		for _, delivery := range unmatched {
-			if wanted := key(delivery.Entry); wanted != (content{}) && limits.of(delivery) == i {
-				waiting[wanted] = append(waiting[wanted], delivery)
-			}
-		}
-		if len(waiting) == 0 {
+		claiming := slices.DeleteFunc(slices.Clone(unmatched), func(c *Consumed) bool { return claimOf(c) == claim{} || limits.of(c) != i })
+		if len(claiming) == 0 {
 			continue
 		}
-		for sent := range m.sent(m.due.within(limit.covers).minus(join(settled, 0))) {
-			found := contentOf(sent.Entry)
-			queue := waiting[found]
-			if len(queue) == 0 {
-				continue
-			}
-			matched[queue[0]], waiting[found], settled = true, queue[1:], append(settled, only(sent.After.Count))
-			if len(queue) == 1 {
-				delete(waiting, found)
-			}
-			if len(waiting) == 0 {
-				break
-			}
+		for delivery, number := range pair(claiming, claimOf, m.sent(m.due.within(limit.covers).minus(join(settled, 0)))) {
+			matched[delivery], settled = true, append(settled, only(number))
 		}
 	}
 	m.settledByStrays = m.settledByStrays.plus(settled)
 	m.due = m.due.minus(m.settledByStrays)
 	return slices.DeleteFunc(unmatched, func(delivery *Consumed) bool { return matched[delivery] })
+}
+
+// pair gives each delivery the number of the oldest entry that it claims exactly, or else of the oldest left that it claims plainly.
+// It stops reading once all have one. An invented delivery makes it read every entry, since any could be its equal, but it
+// keeps no more of them than there are deliveries.
+func pair(deliveries []*Consumed, claimOf func(*Consumed) claim, due iter.Seq[Sent]) map[*Consumed]uint64 {
+	pairs, waiting, wanted, spares := map[*Consumed]uint64{}, map[content][]*Consumed{}, map[content]int{}, map[content][]uint64{}
+	for _, delivery := range deliveries {
+		c := claimOf(delivery)
+		waiting[c.exact] = append(waiting[c.exact], delivery)
+		wanted[c.plain]++
+	}
+	for sent := range due {
+		exact := sent.content()
+		if queue := waiting[exact]; len(queue) > 0 {
+			pairs[queue[0]], waiting[exact] = sent.After.Count, queue[1:]
+		} else if plain := exact.plain(); len(spares[plain]) < wanted[plain] {
+			spares[plain] = append(spares[plain], sent.After.Count)
+		}
+		if len(pairs) == len(deliveries) {
+			return pairs
+		}
+	}
+	for _, delivery := range deliveries {
+		if plain := claimOf(delivery).plain; pairs[delivery] == 0 && len(spares[plain]) > 0 {
+			pairs[delivery], spares[plain] = spares[plain][0], spares[plain][1:]
+		}
+	}
+	return pairs
 }

@@ -203,16 +203,16 @@ func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
 	copies, nearby := map[content]uint64{}, slices.Concat(m.forgedRefunds, m.settledByStrays)
 	for _, consumed := range m.unbacked {
 		number := consumed.After.Count
-		copies[contentOf(consumed.Entry)] = 0
+		copies[consumed.content()] = 0
 		nearby = append(nearby, span{number - min(number, copyReach), number + copyReach})
 	}
 	for sent := range m.sent(join(nearby, 0).within(m.all()).minus(m.due)) {
-		if _, wanted := copies[contentOf(sent.Entry)]; wanted {
-			copies[contentOf(sent.Entry)] = sent.After.Count
+		if _, wanted := copies[sent.content()]; wanted {
+			copies[sent.content()] = sent.After.Count
 		}
 	}
 	for _, consumed := range m.unbacked {
-		number := copies[contentOf(consumed.Entry)]
+		number := copies[consumed.content()]
 		explained = append(explained, Unbacked{consumed, number, m.forgedRefunds.has(number), consumed.Epoch < m.closedEpochs, m.repeats[consumed]})
 	}
 	return explained

@@ -13,17 +13,25 @@ import (
 // Kind is a reason to pause.
 type Kind string
 
-// These names appear in alerts, in metrics and in the names of evidence files. The first four prove that something has
+// These names appear in alerts, in metrics and in the names of evidence files. The first five prove that something has
 // happened, and stand until a cure. The others describe the present, and end with their cause.
 const (
-	Forgery     Kind = "forgery"      // an inbox consumed what the source does not have
-	Premature   Kind = "premature"    // an inbox consumed entries before they can have been final
-	DeepReorg   Kind = "deep_reorg"   // the source lost final entries that an inbox had consumed
-	Unexplained Kind = "unexplained"  // dollars left the Escrow, or the supply changed, without a transfer
-	Shortfall   Kind = "shortfall"    // the booked dollars do not cover the claims
-	FalseResume Kind = "false_resume" // a resume names cures that the other ledger has not had
-	Unverified  Kind = "unverified"   // an inbox consumed too much that the source's node does not show
+	Forgery        Kind = "forgery"         // an inbox consumed what the source does not have
+	Premature      Kind = "premature"       // an inbox consumed entries before they can have been final
+	DeepReorg      Kind = "deep_reorg"      // the source lost final entries that an inbox had consumed
+	Unexplained    Kind = "unexplained"     // dollars left the Escrow, or the supply changed, without a transfer
+	Unfilled       Kind = "unfilled"        // a fast deposit was minted to a filler that had not paid its recipient
+	Shortfall      Kind = "shortfall"       // the booked dollars do not cover the claims
+	FalseResume    Kind = "false_resume"    // a resume names cures that the other ledger has not had
+	Unverified     Kind = "unverified"      // an inbox consumed too much that the source's node does not show
+	ForwarderShort Kind = "forwarder_short" // the Forwarder holds less than waits in it
 )
+
+// endsWithResume reports a kind that is dropped when its end is resumed, and is found anew if its cause has lasted.
+func (k Kind) endsWithResume() bool { return k == Unverified || k == ForwarderShort }
+
+// pausesBothEnds is false for a kind that leaves the backing and the other end unharmed.
+func (k Kind) pausesBothEnds() bool { return k != FalseResume && k != ForwarderShort }
 
 // Finding is one proof that the bridge is not sound.
 type Finding struct {
@@ -57,7 +65,7 @@ func (f Finding) repeats(other Finding) bool {
 	return f.Side == other.Side && f.Kind == other.Kind && f.Lane == other.Lane && f.Cures == other.Cures && f.OtherCures == other.OtherCures
 }
 
-// Incidents holds the findings. A resume ends only an Unverified one. A cure of a finding's ledger answers it, and any damage that the
+// Incidents holds the findings. A resume ends only some kinds. A cure of a finding's ledger answers it, and any damage that the
 // cure has left is then found anew.
 type Incidents struct {
 	Open []Finding `json:"open"`
@@ -105,7 +113,7 @@ func (d *Incidents) Settle(heads *Pair, now time.Time) {
 	d.Open, d.Answered = nil, nil
 	for i, f := range all {
 		head, cured := heads.States[f.Side], d.Cured[f.Side]
-		if f.Kind == Unverified && head.ResumedAt > f.Block.Number {
+		if f.Kind.endsWithResume() && head.ResumedAt > f.Block.Number {
 			continue
 		}
 		isOpen := i < wereOpen
@@ -136,12 +144,12 @@ func (d *Incidents) All() []Finding { return slices.Concat(d.Open, d.Answered) }
 // later cure there: the monitor's node of that ledger is then lagging.
 func (d *Incidents) MustPause(side protocol.Side, heads *Pair) bool {
 	return slices.ContainsFunc(d.Open, func(f Finding) bool {
-		if f.Kind == Unverified && !heads.isRead[f.Side] {
+		if f.Kind.endsWithResume() && !heads.isRead[f.Side] {
 			return false // It may have been resumed.
 		}
 		if other := f.Side.Other(); f.Kind == Shortfall && f.OtherCures < max(heads.States[other].Cures, heads.Expected(other)) {
 			return false // If that cure has not ended it, it is found anew.
 		}
-		return f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))
+		return f.Side == side || (f.Kind.pausesBothEnds() && f.Cures >= heads.Expected(f.Side))
 	})
 }

@@ -4,11 +4,13 @@ package audittest
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -206,9 +208,13 @@ func (w *World) WaitingIn(ends audit.Contracts, direction protocol.Direction) (e
 	w.Must(err)
 	for lane, position := range status.Consumed() {
 		for _, block := range w.Source(direction).Blocks {
-			for _, log := range block.Logs {
-				run, err := ends[direction.Source()].ParseQueued(&log)
-				if err != nil || run.Lane != lane || !run.Has(position.Count+1) || run.At(position.Count).Position != position {
+			source := ends[direction.Source()]
+			runs, err := source.ParseRuns(slices.DeleteFunc(slices.Clone(block.Logs), func(log types.Log) bool {
+				return !slices.Contains(source.Ends(), log.Address) || !slices.Contains(bridge.QueueTopics, log.Topics[0])
+			}))
+			w.Must(err)
+			for _, run := range runs {
+				if run.Lane != lane || !run.Has(position.Count+1) || run.At(position.Count).Position != position {
 					continue
 				}
 				entries, position = append(entries, run.Entries[position.Count-run.Before.Count:]...), run.End
