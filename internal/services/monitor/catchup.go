@@ -44,15 +44,13 @@ func (m *Monitor) catchUp(ctx context.Context, ready [2]bool, now time.Time) {
 		}
 		if !searching {
 			begin(replaying, func() errand { return m.replayErrand(w, oldest) })
+			begin(weighingForwarder, func() errand { return m.forwarderErrand(w, now) })
+			begin(matchingRepayments, func() errand { return m.matchErrand(w, oldest, now) })
 		}
 		// The wait has a limit, because a monitor whose node lags is always pressed.
 		if w.tracedAt = cmp.Or(w.tracedAt, now); !traceGivesWay[side] || now.Sub(w.tracedAt) >= maxTraceWait {
 			w.tracedAt = now
 			begin(tracing, func() errand { return m.traceErrand(w, oldest, now) })
-		}
-		begin(weighingForwarder, func() errand { return m.forwarderErrand(w, now) })
-		if !searching {
-			begin(matchingRepayments, func() errand { return m.matchErrand(w, oldest, now) })
 		}
 		begin(followingTag, func() errand { return m.tagErrand(w) })
 		if m.needsBlock(w.side, now) {

@@ -163,6 +163,7 @@ func (t target) checkRoute(ctx context.Context, r *Report, network protocol.Netw
 	r.checkClock(views)
 	if len(views) == len(protocol.Sides) {
 		r.checkPair(ctx, views)
+		r.checkForwarder(ctx, views[protocol.Ashgrove], network)
 		r.checkFeeds(ctx, route.Under(t.feeds...), t.feedsCA, views[protocol.Brindle].status)
 		if route.Table.own != nil && account != nil {
 			route.Table.own(r, route.Route, *account, views)

@@ -1,0 +1,36 @@
+package doctor
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// checkForwarder compares the routes to which a Forwarder sends onward transfers with those of the network file.
+func (r *Report) checkForwarder(ctx context.Context, vault *ledgerView, network protocol.Network) {
+	const subject = "onward"
+	if vault.Forwarder == (common.Address{}) || len(network) == 1 {
+		return
+	}
+	before := len(*r)
+	for _, other := range network {
+		if other.Ashgrove.Inbox == vault.Inbox {
+			continue
+		}
+		switch inbox, err := vault.RouteTo(ctx, vault.head.Hash, other.Brindle.ChainID); {
+		case r.fault(subject, err, "run this again"):
+			return
+		case inbox == common.Address{}:
+			r.add(Warning, subject, "unless that is meant, have the admin run `trestle admin connect`",
+				"its Forwarder has no way to the route %q, so transfers there come back after an hour", other.Name)
+		case inbox != other.Ashgrove.Inbox:
+			r.add(Fault, subject, "compare the network file with another operator's; if it is right, have the bridge paused",
+				"its Forwarder sends transfers for the route %q to the Inbox %s, and the network file has %s", other.Name, inbox, other.Ashgrove.Inbox)
+		}
+	}
+	if len(*r) == before {
+		r.fine(subject, "its Forwarder reaches every other route")
+	}
+}
