@@ -17,6 +17,7 @@ func doctorCommand() *cobra.Command {
 	}
 	for name, examine := range map[string]func(context.Context, string) doctor.Report{
 		"signer": doctor.Signer, "coordinator": doctor.Coordinator, "monitor": doctor.Monitor, "api": doctor.API, "gateway": doctor.Gateway,
+		"filler": doctor.Filler,
 	} {
 		var path string
 		check := &cobra.Command{

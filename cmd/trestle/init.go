@@ -17,7 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
-var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "gateway", "client"}
+var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "gateway", "filler", "client"}
 
 //go:embed init.tmpl
 var initTemplates string

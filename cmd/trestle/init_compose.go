@@ -25,7 +25,7 @@ type container struct {
 
 func composeCommand() *cobra.Command {
 	var path, image string
-	roles := []string{"signer", "coordinator", "monitor", "api", "gateway"}
+	roles := []string{"signer", "coordinator", "monitor", "api", "gateway", "filler"}
 	command := &cobra.Command{
 		Use:       "compose " + strings.Join(roles, "|"),
 		Short:     "Write a Compose file that runs a service from its configuration file",

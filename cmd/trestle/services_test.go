@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/filler"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/monitor"
 	"trestle.example/trestle/internal/services/signer"
@@ -33,6 +34,7 @@ func TestWhatInitWritesLoadsOnceItIsFilledIn(t *testing.T) {
 		for role, blank := range map[string]configfile.Validator{
 			"plan": new(deploy.DefaultPlan()), "signer": new(signer.DefaultConfig()), "coordinator": new(coordinator.DefaultConfig()),
 			"monitor": new(monitor.DefaultConfig()), "api": new(api.DefaultConfig()), "gateway": new(gateway.DefaultConfig()), "client": new(client.File),
+			"filler": new(filler.DefaultConfig()),
 		} {
 			path, command := filepath.Join(t.TempDir(), role), initCommand()
 			command.SetArgs([]string{role, "--ashgrove", pair[0], "--brindle", pair[1], "--config", path})
@@ -72,6 +74,13 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 				{`"100000"`, "100000", "in quotes"}, {`"10000"`, "10_000", "in quotes"}, {`"1000000"`, "1000000", "in quotes"},
 				{`"100000"`, `"100,000"`, "not an amount"}, {"https://app.example/screen", "app", "[screening]"}, {"https://app.example/events", "app", "webhook 1"},
 				{"[screening]", "[[api_key]]\nname = 'backend'\nscopes = ['pay']\nsha256 = '" + strings.Repeat("a", 64) + "'\n[screening]", "the same max_amount"},
+			},
+		},
+		"filler": {
+			func(path string) error { _, err := filler.LoadConfig(path); return err },
+			[]mistake{
+				{`"50000"`, "50000", "in quotes"}, {`up_to = "1000"`, "up_to = 1000", "in quotes"}, {`"50000"`, `"0"`, "brindle.max_at_risk"},
+				{"blocks = 1", "blocks = 0", "confirmations[0].blocks"}, {`"10000"`, `"10"`, "confirmations[1].up_to"}, {"blocks = 1", "block = 1", "unknown key"},
 			},
 		},
 		"coordinator": {

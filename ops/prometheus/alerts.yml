@@ -297,3 +297,27 @@ groups:
         annotations:
           summary: "The gateway's receiver {{ $labels.webhook }} is over five minutes behind."
           runbook: docs/runbooks/alerts.md#gatewaywebhookbehind
+
+  - name: filler
+    rules:
+      - alert: FillerLosing
+        expr: trestle_filler_lost_dollars > trestle_filler_max_at_risk_dollars / 10
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Route {{ $labels.route }}: A filler has lost over a tenth of max_at_risk."
+          runbook: docs/runbooks/alerts.md#fillerlosing
+      - alert: FillerAtItsLimit
+        expr: sum without (reason) (increase(trestle_filler_lots_passed_total{reason=~"max_at_risk|tokens"}[15m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Route {{ $labels.route }}: A filler keeps passing over deposits for want of tokens or of room under max_at_risk."
+          runbook: docs/runbooks/alerts.md#filleratitslimit
+      - alert: FillerLowOnCoin
+        expr: predict_linear(trestle_filler_coins[1h], 24 * 3600) <= 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Route {{ $labels.route }}: A filler is out of coin, or will be in a day."
+          runbook: docs/runbooks/alerts.md#fillerlowoncoin

@@ -20,6 +20,9 @@ tests:
       - { series: 'trestle_monitor_alert{alert="incident"}', values: "0x70" }
       - { series: 'trestle_monitor_alert{alert="blind"}', values: "0x9 1 0x60" }
       - { series: trestle_monitor_paused, values: "0x70" }
+      - { series: trestle_filler_lost_dollars, values: "100x9 9000 100x60" }
+      - { series: trestle_filler_max_at_risk_dollars, values: "25000x70" }
+      - { series: 'trestle_filler_lots_passed_total{reason="fee"}', values: "0+5x70" }
       - { series: 'trestle_api_request_seconds_count{code="200"}', values: "0+100x70" }
       - { series: 'trestle_api_request_seconds_count{code="503"}', values: "0+1x70" }
       - { series: 'trestle_api_health{health="stalled"}', values: "0x70" }
@@ -295,3 +298,18 @@ tests:
           - { labels: '{alertname="GatewayFloatLow"}', value: 1 }
           - { labels: '{alertname="GatewayLowOnCoin"}', value: 1 }
           - { labels: '{alertname="GatewayWebhookBehind"}', value: 1 }
+
+  - name: a filler in every kind of trouble
+    interval: 30s
+    input_series:
+      - { series: trestle_filler_lost_dollars, values: "3000x40" }
+      - { series: trestle_filler_max_at_risk_dollars, values: "25000x40" }
+      - { series: 'trestle_filler_lots_passed_total{reason="max_at_risk"}', values: "0+5x40" }
+      - { series: trestle_filler_coins, values: "100-1x40" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="FillerLosing"}', value: 1 }
+          - { labels: '{alertname="FillerAtItsLimit"}', value: 1 }
+          - { labels: '{alertname="FillerLowOnCoin"}', value: 1 }

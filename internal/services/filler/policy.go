@@ -44,6 +44,8 @@ const (
 	outOfTokens reason = "tokens"
 )
 
+var reasons = []reason{stopped, tooLarge, unconfirmed, late, mayExpire, refused, feeTooLow, overLimit, overSender, overGas, outOfTokens}
+
 // sum is what the lot's depositor has sent.
 func (l *lot) sum() (sum protocol.Amount) {
 	for _, p := range l.payments {
@@ -125,7 +127,8 @@ const (
 	lotBytes = 10 * 32
 )
 
-func (p Policy) tiers() []Tier {
+// Tiers returns Confirmations, or their default.
+func (p Policy) Tiers() []Tier {
 	if len(p.Confirmations) == 0 {
 		return DefaultTiers
 	}
@@ -133,7 +136,7 @@ func (p Policy) tiers() []Tier {
 }
 
 // largest is the greatest sum of a lot that may be filled.
-func (p Policy) largest() protocol.Amount { return p.tiers()[len(p.tiers())-1].UpTo }
+func (p Policy) largest() protocol.Amount { return p.Tiers()[len(p.Tiers())-1].UpTo }
 
 // inDollars values gas, and rounds up.
 func (p Policy) inDollars(gas uint64, price *big.Int) protocol.Amount {
@@ -163,7 +166,7 @@ func (p Policy) surplus(l *lot) protocol.Amount {
 // SECURITY: the Minter takes a fill of anything. These checks are all that limits a filler's losses.
 func (p Policy) objection(l *lot, f facts) reason {
 	sum := l.sum()
-	tier := slices.IndexFunc(p.tiers(), func(t Tier) bool { return sum <= t.UpTo })
+	tier := slices.IndexFunc(p.Tiers(), func(t Tier) bool { return sum <= t.UpTo })
 	cost, _ := l.price()
 	switch {
 	case tier < 0:
@@ -172,7 +175,7 @@ func (p Policy) objection(l *lot, f facts) reason {
 		return mayExpire
 	case l.offer.FillBy < f.time:
 		return late
-	case f.height+1 < l.block+p.tiers()[tier].Blocks:
+	case f.height+1 < l.block+p.Tiers()[tier].Blocks:
 		return unconfirmed
 	case cost == 0:
 		return refused

@@ -66,7 +66,7 @@ func drive(route *daemon.Route, home Nodes, config RouteConfig, key keys.Key) {
 
 // newMetrics returns a function that publishes a report, given the one before.
 func newMetrics(route *daemon.Route, policy Policy) func(before, now Report) {
-	metrics := daemon.Labelled(route.Metrics, "ledger", route.Name)
+	metrics := daemon.Labelled(route.Metrics, "ledger", protocol.Brindle.String())
 	gauge := func(name, help string) func(float64) { return metrics.Gauge("trestle_filler_"+name, help) }
 	counter := func(name, help string, by ...string) func(float64, ...string) {
 		return metrics.Counter("trestle_filler_"+name+"_total", help, by...)
@@ -93,8 +93,8 @@ func newMetrics(route *daemon.Route, policy Policy) func(before, now Report) {
 		paid(dollars(now.Paid - before.Paid))
 		fees(dollars(now.Fees - before.Fees))
 		gas(now.GasCoins - before.GasCoins)
-		for reason, count := range now.Passed {
-			passed(float64(count-before.Passed[reason]), reason)
+		for _, why := range reasons {
+			passed(float64(now.Passed[string(why)]-before.Passed[string(why)]), string(why))
 		}
 	}
 }

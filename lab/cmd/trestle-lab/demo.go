@@ -14,7 +14,7 @@ import (
 const demoBlockTime = 2 * time.Second
 
 func demoCommand() *cobra.Command {
-	layout := layoutFlags{leastAPIs: 1} // for the web app
+	layout := layoutFlags{leastAPIs: 1, fillers: 1} // The API serves the web app.
 	command := &cobra.Command{
 		Use:   "demo --dir DIR",
 		Short: "Start a new network with short blocks, show three transfers, and keep it running",

@@ -12,7 +12,11 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const defaultBasePort = 9000
+const (
+	defaultBasePort = 9000
+	// fillerInventory is in dollars.
+	fillerInventory = 1_000_000
+)
 
 func planCommand() *cobra.Command {
 	var layout layoutFlags
@@ -48,6 +52,7 @@ type layoutFlags struct {
 	dir, scenario string
 	light         bool
 	leastAPIs     int
+	fillers       int
 	float         uint64
 	blockTimes    [2]time.Duration
 	options       network.Options
@@ -59,6 +64,7 @@ func (l *layoutFlags) register(command *cobra.Command) {
 	flags.StringVar(&l.scenario, "scenario", "", "take block times, depths, caps and users from this scenario file")
 	flags.BoolVar(&l.light, "light", false, lightUsage)
 	flags.IntVar(&l.options.Wallets, "wallets", 3, "how many funded wallets to make")
+	flags.IntVar(&l.fillers, "fillers", l.fillers, "how many fillers to run, unless the scenario has its own")
 	flags.IntVar(&l.options.BasePort, "base-port", 0, fmt.Sprintf("the first of %d ports to use", network.PortsPerNetwork))
 	for _, chain := range protocol.Sides {
 		usual := scenario.Default().Ledger(chain).BlockTime
@@ -108,9 +114,12 @@ func (l *layoutFlags) create() (plan *network.Plan, err error) {
 	}
 	if l.float > 0 && len(s.Traffic) == 0 && !s.HasGateway() {
 		s.Gateway = scenario.GatewaySettings{Float: l.float, Database: scenario.SQLite}
-		if err := s.Validate(); err != nil {
-			return nil, err
-		}
+	}
+	if l.fillers != 0 && s.Fillers.Count == 0 {
+		s.Fillers.Count, s.Fillers.Inventory = l.fillers, fillerInventory
+	}
+	if err := s.Validate(); err != nil {
+		return nil, err
 	}
 	l.options.Scenario, l.options.Shape = s, shape(l.light)
 	l.options.Shape.APIs = max(l.options.Shape.APIs, l.leastAPIs)

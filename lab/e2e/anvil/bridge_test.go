@@ -96,6 +96,7 @@ func (w *world) play(token *keys.PKCS11) {
 		{"a reorg undoes a mint", w.undoAMint},
 		{"late signers", w.replaceTwoSigners},
 		{"a gateway", func() { w.payThroughAGateway() }},
+		{"a filler", w.fill},
 		{"pause and resume", w.pause},
 		{"audit", w.audit},
 		{"metrics", w.checkMetrics},
@@ -221,7 +222,7 @@ func (w *world) pause() {
 func (w *world) audit() {
 	alice := w.parties["alice"]
 	alice.expect(0, "Sound", "audit")
-	const supply = 30_000 - 2_000 + bulk + 120 + 4 - 3 + 5
+	const supply = 30_000 - 2_000 + bulk + 120 + 4 + filled - 3 + 5
 	w.ashgrove.awaitBalance(w.ashgrove.Custodian, supply)
 	w.ashgrove.awaitBalance(bob, 2_003)
 	w.brindle.awaitBalance(bob, 125)

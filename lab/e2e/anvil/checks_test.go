@@ -61,7 +61,7 @@ var selector = regexp.MustCompile(`\b((?:trestle|process|go)_\w+)(?:\{([^}]*)\})
 // checkMetrics holds the alert rules and the dashboard to what the services really export, label values included.
 func (w *world) checkMetrics() {
 	var exported string
-	for _, name := range []string{signers[0], "coordinator", "monitor", "api", "gateway"} {
+	for _, name := range []string{signers[0], "coordinator", "monitor", "api", "gateway", "filler"} {
 		p := w.parties[name]
 		metrics, err := w.get(p.ops, "/metrics")
 		w.must(err)

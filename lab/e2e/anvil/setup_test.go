@@ -170,14 +170,14 @@ func (p *party) config() string {
 		text += fmt.Sprintf("listen = %q\n", p.public)
 		tables += "[tls]\n" + certificate
 	}
-	if p.command != "signer" && p.command != "monitor" {
+	if p.command != "signer" && p.command != "monitor" && p.command != "filler" {
 		var feeds []string
 		for _, name := range signers {
 			feeds = append(feeds, "https://"+p.parties[name].public)
 		}
 		text += fmt.Sprintf("signers = %s\nsigners_ca = %q\n", list(feeds), p.certFile)
 	}
-	if p.command != "" && p.command != "coordinator" {
+	if p.command != "" && p.command != "coordinator" && p.command != "filler" {
 		text += "data_dir = 'data'\n"
 	}
 	if p.command != "" {
