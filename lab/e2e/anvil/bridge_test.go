@@ -156,7 +156,7 @@ func (w *world) dropADeposit() {
 	w.ashgrove.awaitBalance(alice.account, 70_000-11)
 	w.ashgrove.do("evm_mine")
 	for _, name := range signers[:3] {
-		w.awaitMetric(name, fmt.Sprintf(`trestle_signer_height{direction="deposits"} %d`, w.ashgrove.number("eth_blockNumber")))
+		w.awaitMetric(name, fmt.Sprintf(`trestle_signer_height{direction="deposits",route="brindle"} %d`, w.ashgrove.number("eth_blockNumber")))
 	}
 	w.ashgrove.do("anvil_reorg", 2, []any{})
 	if got := w.ashgrove.balance(alice.account); got != 70_000*protocol.Unit {
