@@ -93,7 +93,7 @@ func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 		one := Sent{tx.Nonce(), tx.Hash()}
 		isTooLarge := ethrpc.IsOverFeeCap(failures[i])
 		if failures[i] != nil && !isTooLarge {
-			one, err = s.send(ctx, tx.Nonce(), *tx.To(), tx.Data(), tx.Gas())
+			one, err = s.send(ctx, tx.Nonce(), *tx.To(), tx.Data(), tx.Gas(), nil)
 		}
 		if err != nil || isTooLarge {
 			s.next = max(g.next, tx.Nonce())

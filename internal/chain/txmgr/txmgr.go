@@ -176,12 +176,17 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 // Send submits a call with the next nonce. After an error the nonce is reused, although the failed transaction may have
 // reached the mempool and may still be included.
 func (s *Sender) Send(ctx context.Context, to common.Address, data []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, s.next, to, data, gas)
+	return s.send(ctx, s.next, to, data, gas, nil)
+}
+
+// Pay is Send for a call that carries some of the native coin.
+func (s *Sender) Pay(ctx context.Context, to common.Address, data []byte, gas uint64, value *big.Int) (Sent, error) {
+	return s.send(ctx, s.next, to, data, gas, value)
 }
 
 // Replace submits a call in place of the pending transaction with that nonce.
 func (s *Sender) Replace(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, nonce, to, data, gas)
+	return s.send(ctx, nonce, to, data, gas, nil)
 }
 
 // Cost returns the balance needed to send a transaction with that much gas at the current fees.
@@ -261,7 +266,7 @@ func (s *Sender) Rebroadcast(ctx context.Context, nonce uint64, to common.Addres
 // CanPayBaseFee reports whether the head's base fee is below the most that the sender may offer.
 func (s *Sender) CanPayBaseFee() bool { return s.head.BaseFee.Cmp(s.maxFee) < 0 }
 
-func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64) (Sent, error) {
+func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64, value *big.Int) (Sent, error) {
 	if !s.CanPayBaseFee() {
 		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
 	}
@@ -272,7 +277,7 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 		return s.feesFor(nonce, gas)
 	}
 	for attempt := 1; ; attempt++ {
-		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: &to, Data: data}, fees)
+		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: &to, Value: value, Data: data}, fees)
 		switch {
 		case err == nil:
 			s.next = max(s.next, nonce+1)

@@ -8,6 +8,9 @@ import (
 // Factory makes metrics for a package that must not link Prometheus.
 type Factory struct{ factory promauto.Factory }
 
+// Unlabelled returns a Factory that adds no label.
+func Unlabelled(registry prometheus.Registerer) Factory { return Factory{promauto.With(registry)} }
+
 // Labelled returns a Factory whose metrics all have one label.
 func Labelled(registry prometheus.Registerer, label, value string) Factory {
 	return Factory{promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{label: value}, registry))}

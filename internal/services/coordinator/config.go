@@ -32,7 +32,16 @@ type Config struct {
 	Brindle  RouteConfig                    `toml:"brindle"`
 	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
 	Key      keys.Config                    `toml:"key,omitempty"` // the first route's, or the only served route's
+	Onward   OnwardConfig                   `toml:"onward"`
 	Ops      service.Ops                    `toml:"ops"`
+}
+
+// OnwardConfig says how to carry on the onward transfers of all the routes that are served.
+type OnwardConfig struct {
+	// MaxVaultFeeGwei is the most that it pays a second route's Vault for one transfer, whose sender has paid only the first route's fee.
+	MaxVaultFeeGwei uint64 `toml:"max_vault_fee_gwei"`
+	// Key pays for that, and for gas. It is no route's key, so that its transactions hold up no delivery.
+	Key keys.Config `toml:"key,omitempty"`
 }
 
 // RouteConfig is a route's destination, and the key that delivers in both of its directions.
@@ -71,6 +80,7 @@ func DefaultConfig() Config {
 	return Config{
 		Patience: service.Duration{Duration: 2 * time.Second},
 		Ashgrove: ledger(40_000),
+		Onward:   OnwardConfig{MaxVaultFeeGwei: 100_000},
 		Brindle:  RouteConfig{LedgerConfig: ledger(36_000)},
 	}
 }
@@ -84,6 +94,7 @@ func LoadConfig(path string) (Config, error) {
 	config.Routes.Resolve(path, func(route *RouteConfig) []*string { return route.Key.Files() })
 	configfile.Resolve(path, &config.Deployment, &config.SignersCA)
 	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.Onward.Key.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
@@ -100,6 +111,9 @@ func (c Config) Validate() error {
 		c.Routes.Check(c.Brindle, func(name string, route RouteConfig) error { return route.validate(name) }))
 	if len(c.Routes) == 0 && c.Brindle.Key == (keys.Config{}) { // Otherwise only the network file says which keys are needed.
 		err = errors.Join(err, c.Key.Validate())
+	}
+	if problem := c.Onward.Key.Validate(); problem != nil && c.Onward.Key != (keys.Config{}) {
+		err = errors.Join(err, fmt.Errorf("[onward.key]: %w", problem))
 	}
 	return err
 }

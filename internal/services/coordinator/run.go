@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/feed"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
@@ -86,7 +89,7 @@ func (d *Driver) Run(ctx context.Context) {
 	for index := range d.signers {
 		tasks.Go(func() { d.follow(ctx, index) })
 	}
-	tasks.Go(func() { service.Loop(ctx, log, nil, balanceEvery, d.measureBalance) })
+	tasks.Go(func() { MeasureBalance(ctx, log, d.options.Destination, d.options.Key.Address(), d.metrics.feeBalance) })
 	tasks.Go(func() { d.lag.Log(ctx, log) })
 	service.Loop(ctx, log, d.wake, stepEvery, d.step)
 	tasks.Wait()
@@ -145,17 +148,24 @@ func (d *Driver) addSignatures(index int, page protocol.Page) (quorums int, err 
 	return d.relayer.AddSignatures(index, page)
 }
 
-func (d *Driver) measureBalance(ctx context.Context) error {
-	options := d.options
-	head, err := options.Destination.Head(ctx)
-	if err != nil {
-		return nil //nolint:nilerr // The steps report an unreachable ledger.
-	}
-	wei, err := options.Destination.Balance(ctx, options.Key.Address(), head.Hash)
-	if err != nil {
-		return fmt.Errorf("read the fee balance: %w", err)
-	}
+// MeasureBalance reports an account's coin from time to time, until ctx ends.
+func MeasureBalance(ctx context.Context, log *slog.Logger, ledger ethrpc.Client, account common.Address, report func(coins float64)) {
+	service.Loop(ctx, log, nil, balanceEvery, func(ctx context.Context) error {
+		head, err := ledger.Head(ctx)
+		if err != nil {
+			return nil //nolint:nilerr // The steps report an unreachable ledger.
+		}
+		wei, err := ledger.Balance(ctx, account, head.Hash)
+		if err != nil {
+			return fmt.Errorf("read the fee balance: %w", err)
+		}
+		report(InCoins(wei))
+		return nil
+	})
+}
+
+// InCoins converts wei for a metric.
+func InCoins(wei *big.Int) float64 {
 	coins, _ := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether)).Float64()
-	d.metrics.feeBalance(coins)
-	return nil
+	return coins
 }

@@ -38,7 +38,7 @@ func Open(name string, config coordinator.Config) (svc *daemon.Service, routes [
 	return svc, routes, err
 }
 
-// Run delivers both directions of every route until ctx ends.
+// Run delivers both directions of every route, and carries their onward transfers on, until ctx ends.
 func Run(ctx context.Context, config coordinator.Config) error {
 	svc, routes, err := Open("coordinator", config)
 	if err != nil {
@@ -52,6 +52,9 @@ func Run(ctx context.Context, config coordinator.Config) error {
 		deposits, payouts := route.deliver(config, feeds, protocol.Deposits), route.deliver(config, feeds, protocol.Payouts)
 		route.Ready = func() error { return errors.Join(deposits.Err(), payouts.Err()) }
 		route.Log.Info("coordinating", "address", route.Key.Address(), "standby", config.Standby)
+	}
+	if err := carryOnward(svc, routes, config); err != nil {
+		return err
 	}
 	return svc.Run(ctx, nil)
 }
