@@ -58,18 +58,15 @@ func counterfeit(ctx context.Context, a *act) (effect, error) {
 func (a *act) newCounterfeiter() *counterfeiter.Counterfeiter {
 	attacker := &counterfeiter.Counterfeiter{Route: a.plan.Deployment(), Caps: genesis.Caps(a.plan.Scenario, protocol.Ashgrove)}
 	if others := slices.Delete(a.plan.Routes(), a.plan.Scenario.Route(), a.plan.Scenario.Route()+1); len(others) > 0 {
-		attacker.Onward = others[0].Deployment().Ashgrove.Bridge
+		attacker.OnwardTo = others[0].Deployment().Brindle.ChainID
 	}
 	return attacker
 }
 
 func (a *act) startCounterfeiter(ctx context.Context, attacker *counterfeiter.Counterfeiter, key keys.Key) {
-	for side, work := range [2]func(context.Context){protocol.Ashgrove: attacker.SendOnward, protocol.Brindle: attacker.Burn} {
-		account := counterfeiter.Dial(key, attacker.Route.End(protocol.Side(side)).ChainID, network.URLs(a.plan.Validators(protocol.Side(side))))
-		attacker.Accounts[side] = account
-		a.running.Go(func() {
-			defer account.Close()
-			work(ctx)
-		})
-	}
+	attacker.Account = counterfeiter.Dial(key, attacker.Route.Brindle.ChainID, network.URLs(a.plan.Validators(protocol.Brindle)))
+	a.running.Go(func() {
+		defer attacker.Account.Close()
+		attacker.Burn(ctx)
+	})
 }

@@ -91,6 +91,9 @@ func (w wallet) calldata(tx transaction) []byte {
 	switch isDeposit := w.chain == protocol.Ashgrove; {
 	case first.IsFast:
 		return vault.PackDepositFast(uint32(protocol.MaxLifetime.Seconds()), w.offer, tx.batch())
+	case first.IsOnward:
+		lastChain := genesis.Route(first.OnwardTo).Deployment().Brindle.ChainID
+		return minter.PackBurnOnward(new(big.Int).SetUint64(lastChain), common.Address{}, tx.batch())
 	case isDeposit && first.Batched:
 		return vault.PackDepositMany(0, tx.batch())
 	case isDeposit:
@@ -107,7 +110,7 @@ func (w wallet) sign(o order) (hash common.Hash, raw []byte) {
 	unsigned := &types.DynamicFeeTx{ChainID: w.signer.ChainID(), Nonce: first.Nonce, GasTipCap: tip, GasFeeCap: feeCap}
 	// A filler may be dropped too, and the gas limit gives the next one another hash.
 	switch {
-	case first.Batched, first.IsFast && o.filler == 0:
+	case first.Batched, (first.IsFast || first.IsOnward) && o.filler == 0:
 		unsigned.To, unsigned.Data = &w.bridge, w.calldata(o.transaction)
 		unsigned.Gas = uint64(scenario.BatchGas+len(o.transfers)*scenario.BatchedGas-o.filler) + w.extraGas
 	case o.filler == 0:

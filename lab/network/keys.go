@@ -43,6 +43,9 @@ const passwordFile, webhookSecretFile = "password", "webhook-secret"
 // WalletKey names the key of the nth wallet, counted from 1.
 func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
 
+// onwardKey names the key with which a coordinator carries on the onward transfers of every route.
+func onwardKey(coordinator string) string { return "onward-" + coordinator }
+
 // keyNames lists the route's keys. It covers at least the full shape, so that a light network has the same contracts as a full one.
 func (p *Plan) keyNames() []string {
 	names := []string{AdminKey, GuardianKey, IssuerKey, p.Own(AttackerKey), p.Own(FlooderKey), p.Own(monitorKey)}
@@ -53,7 +56,7 @@ func (p *Plan) keyNames() []string {
 		names = append(names, numbered(Signer, n))
 	}
 	for n := 1; n <= Full.Coordinators; n++ {
-		names = append(names, p.Own(numbered(Coordinator, n)))
+		names = append(names, p.Own(numbered(Coordinator, n)), onwardKey(numbered(Coordinator, n)))
 	}
 	for n := 1; n <= p.Wallets; n++ {
 		names = append(names, WalletKey(n))

@@ -18,7 +18,7 @@ func checkFeatures(s *scenario.Scenario) error {
 	need(s.Gateway.Accounts > 1, "gateway.accounts", "a gateway with several accounts")
 	for i, phase := range s.Traffic {
 		need(phase.FastShare > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].fast_share", i), "a gateway with fast payments")
-		need(phase.Onward > 0, fmt.Sprintf("traffic[%d].onward", i), "onward transfers")
+		need(phase.Onward > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].onward", i), "a gateway with onward transfers")
 	}
 	return errors.Join(lacks...)
 }

@@ -167,7 +167,7 @@ func CheckerSetups(plan *network.Plan) (setups []checker.Setup) {
 		setup := checker.Setup{ChainID: route.Deployment().Brindle.ChainID, Wallets: map[common.Address]uint64{}}
 		for _, chain := range protocol.Sides {
 			end, limits := route.Deployment().End(chain), genesis.Caps(route.Scenario, chain)
-			setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token}
+			setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token, Forwarder: end.Forwarder}
 			setup.Caps[chain] = checker.Caps{Daily: int64(limits.Daily), Burst: int64(limits.Burst), RefillSeconds: int64(limits.Refill / time.Second)}
 		}
 		for n := 1; n <= plan.Wallets; n++ {

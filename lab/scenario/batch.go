@@ -15,7 +15,7 @@ const (
 	largestBatch = 500
 )
 
-// A user's transaction is given TransferGas. A batch or a fast deposit is given BatchGas, and BatchedGas more for each transfer. Each is
+// A user's transaction is given TransferGas. A batch, a fast deposit or an onward burn is given BatchGas, and BatchedGas more for each transfer. Each is
 // about twice what the costliest case needs.
 const (
 	TransferGas = 250_000
@@ -40,7 +40,8 @@ func LaneOf(amount uint64) int {
 }
 
 // intoTransactions gathers each app's transfers into batches, and gives every transaction its nonce. An app sends a
-// batch when it is full, or when its first transfer has waited for longestHold. An offer to fillers covers a whole batch, so fast deposits have their own.
+// batch when it is full, or when its first transfer has waited for longestHold. An offer to fillers and a last ledger each cover
+// a whole batch, so fast deposits and onward burns have their own.
 func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []draft {
 	most := uint64(largestBatch)
 	for _, gas := range []uint64{s.Ledger(chain).GasLimit, s.Ledger(chain).MaxTxGas} {
@@ -54,8 +55,9 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 	}
 	var transactions []*transaction
 	type stream struct {
-		app    User
-		isFast bool
+		app              User
+		isFast, isOnward bool
+		onwardTo         uint8
 	}
 	latest := map[stream]*transaction{}
 	for _, d := range arrivals {
@@ -63,10 +65,11 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 			transactions = append(transactions, &transaction{d.At, []draft{d}})
 			continue
 		}
-		batch := latest[stream{d.Sender, d.IsFast}]
+		key := stream{d.Sender, d.IsFast, d.IsOnward, d.OnwardTo}
+		batch := latest[key]
 		if batch == nil || batch.at < d.At || uint64(len(batch.drafts)) == most {
 			batch = &transaction{at: min(d.At+longestHold, s.Duration.Duration)}
-			transactions, latest[stream{d.Sender, d.IsFast}] = append(transactions, batch), batch
+			transactions, latest[key] = append(transactions, batch), batch
 		}
 		if batch.drafts = append(batch.drafts, d); uint64(len(batch.drafts)) == most {
 			batch.at = d.At

@@ -42,11 +42,6 @@ func Dial(key keys.Key, chainID uint64, urls []string) *Account {
 // Close drops its connections.
 func (a *Account) Close() { a.nodes.Close() }
 
-func (a *Account) balance(ctx context.Context, of common.Address) (uint64, error) {
-	word, err := a.view(ctx, of, token.PackBalanceOf(a.address))
-	return new(big.Int).SetBytes(word).Uint64(), err
-}
-
 func (a *Account) view(ctx context.Context, to common.Address, input []byte) ([]byte, error) {
 	head, err := a.nodes.Head(ctx)
 	if err != nil {

@@ -23,6 +23,9 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Paused {
 		t.Errorf("Brindle has deposits %+v and burns %+v, and paused is %t", r.Deposits, r.Burns, r.Paused)
 	}
+	if r.Onward.Ended < 20 {
+		t.Errorf("the onward transfers are %+v", r.Onward)
+	}
 	if killed := r.Faults[0].Evidence; len(killed) != 1 || killed[0]["target"] != "signer-1" {
 		t.Errorf("killing signer-1 hit %v", killed)
 	}
@@ -41,7 +44,7 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 		t.Errorf("the blocks are %+v on Ashgrove, %+v on Brindle and %+v on Cedar", r.Ashgrove.BlockUse, r.Brindle.BlockUse, routed.Cedar.BlockUse)
 	}
 	for key := range keys {
-		if key != "cedar" && !slices.Contains(scenario.ReportKeys, key) {
+		if key != "cedar" && key != "dunlin" && !slices.Contains(scenario.ReportKeys, key) {
 			t.Errorf("a destination could be called %s, which is a key of the report", key)
 		}
 	}
