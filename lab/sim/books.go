@@ -20,6 +20,9 @@ type books struct {
 	spends   []spend
 	// depths are what entries of the next block will need, and finalAt is the height at which this block's become final.
 	depths, finalAt [protocol.Lanes]uint64
+	// held are the onward transfers in the Forwarder, and gifts the other dollars that it has been sent.
+	held  []heldTransfer
+	gifts protocol.Amount
 	// endings are this block's alone.
 	endings []ending
 }
@@ -42,7 +45,8 @@ type spend struct {
 // ending is an entry that an inbox consumed, and what the ledger did about it.
 type ending struct {
 	protocol.Entry
-	lane int
+	payee common.Address // of a burn or a refund
+	lane  int
 	protocol.Position
 	effect effect
 }
@@ -69,6 +73,7 @@ var (
 	recipientsEvent    = vault.GetABI().Events[bindings.VaultRecipientsEventName].ID
 	parkedEvent        = escrow.GetABI().Events[bindings.EscrowParkedEventName].ID
 	confirmationsEvent = vault.GetABI().Events[bindings.VaultConfirmationsSetEventName].ID
+	offeredEvent       = vault.GetABI().Events[bindings.VaultOfferedEventName].ID
 	sizeEvent          = inbox.GetABI().Events[bindings.InboxCheckpointSizeSetEventName].ID
 	transferEvent      = dollar.GetABI().Events[bindings.DollarTokenTransferEventName].ID
 )
@@ -102,15 +107,20 @@ func (o *oracle) enter(l *ledger, kept books, b *block) books {
 	for _, r := range b.receipts {
 		var table []byte
 		handed := handouts{prepaid: map[common.Address]protocol.Amount{}}
+		ended := len(kept.endings)
 		for _, log := range r.Logs {
-			switch log.Topics[0] {
-			case recipientsEvent:
+			switch {
+			case !slices.Contains([]common.Address{l.Bridge, l.Inbox, l.Custodian, l.Token}, log.Address):
+			case log.Topics[0] == recipientsEvent:
 				table = must.Get(vault.UnpackRecipientsEvent(&log)).Table
-			case deliveredEvent:
-				kept.deliver(o.w, must.Get(vault.UnpackDeliveredEvent(&log)), table, &handed, b.Time)
+			case log.Topics[0] == deliveredEvent:
+				kept.deliver(l, must.Get(vault.UnpackDeliveredEvent(&log)), table, &handed, b.Time)
 			default:
 				handed.add(o.effectsOf(l, &kept, &log))
 			}
+		}
+		if l.Side == protocol.Ashgrove && len(o.w.routes) > 1 {
+			kept.followForwarder(l, b, r, kept.endings[ended:])
 		}
 		if len(handed.effects)+len(handed.prepaid) > 0 {
 			o.w.fail(moneyAstray, "%s block %d: %+v came of no entry", l.Side, b.Number, handed)
@@ -124,8 +134,8 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 	case queuedEvent:
 		event := must.Get(vault.UnpackQueuedEvent(log))
 		lane := slices.Clip(kept.outbox[event.Lane])
-		payments := event.Items[:int(binary.BigEndian.Uint16(event.Head[protocol.HeaderSize:]))*protocol.PaymentSize]
-		for _, entry := range must.Get(protocol.UnpackSegments(slices.Concat(event.Head[:], payments), nil)) {
+		for _, entry := range entriesOf(event) {
+			o.lots.Attach(&entry)
 			last := lane[len(lane)-1]
 			position := last.Extend(entry)
 			if o.items[position.Hash] == nil {
@@ -136,6 +146,9 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 			}
 		}
 		kept.outbox[event.Lane] = lane
+	case offeredEvent:
+		event := must.Get(vault.UnpackOfferedEvent(log))
+		o.lots.Add(protocol.ParseLot(event.Terms, event.Lot))
 	case confirmationsEvent:
 		for lane, depth := range must.Get(vault.UnpackConfirmationsSetEvent(log)).Confirmations {
 			kept.depths[lane] = uint64(depth)
@@ -157,8 +170,20 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 	return effects
 }
 
+// entriesOf takes an onward deposit's sender from the note, which starts each transfer's part with it.
+func entriesOf(event *bindings.VaultQueued) []protocol.Entry {
+	size := int(binary.BigEndian.Uint16(event.Head[protocol.HeaderSize:])) * protocol.PaymentSize
+	entries, note := must.Get(protocol.UnpackSegments(slices.Concat(event.Head[:], event.Items[:size]), nil)), event.Items[size:]
+	for i := range entries {
+		if entries[i].Kind == protocol.OnwardDeposit {
+			entries[i].Sender = common.Address(note[i*len(note)/len(entries):])
+		}
+	}
+	return entries
+}
+
 func isExpired(e protocol.Entry, time uint64) bool {
-	return e.Kind == protocol.Deposit && time > e.Detail
+	return e.Kind.IsDeposit() && time > e.Deadline()
 }
 
 // handouts are the effects of a transaction that have not been paired with an entry yet.
@@ -179,12 +204,12 @@ func (h *handouts) add(effects []effect) {
 }
 
 // take returns the effect of the entry with that number, or the zero effect if it had none.
-func (h *handouts) take(entry protocol.Entry, number uint64) (taken effect) {
+func (h *handouts) take(entry protocol.Entry, to common.Address, number uint64) (taken effect) {
 	i := slices.IndexFunc(h.effects, func(e effect) bool { return e.number == number })
 	if i < 0 {
 		i = slices.IndexFunc(h.effects, func(e effect) bool { return e.kind == minted })
 	}
-	switch to := entry.Recipient; {
+	switch {
 	case i >= 0:
 		taken = h.effects[i]
 		h.effects = slices.Delete(h.effects, i, i+1)
@@ -197,15 +222,19 @@ func (h *handouts) take(entry protocol.Entry, number uint64) (taken effect) {
 	return taken
 }
 
-func (b *books) deliver(w *world, event *bindings.VaultDelivered, table []byte, handed *handouts, time uint64) {
+func (b *books) deliver(l *ledger, event *bindings.VaultDelivered, table []byte, handed *handouts, time uint64) {
 	lane, spent := int(event.Lane), spend{time: time}
 	for i, entry := range must.Get(protocol.UnpackSegments(event.Segments, table)) {
 		b.consumed[lane] = b.consumed[lane].Extend(entry)
-		had := handed.take(entry, b.consumed[lane].Count)
-		if isCredited := had.kind == minted || had.kind == paid; isCredited != (event.Uncredited.Bit(i) == 0) {
-			w.fail(moneyAstray, "a delivery's log says the opposite of the effect %+v", had)
+		payee := entry.Recipient
+		if l.w.oracle.lots.Attach(&entry); entry.Kind == protocol.OnwardBurn {
+			payee = l.Forwarder
 		}
-		b.endings = append(b.endings, ending{entry, lane, b.consumed[lane], had})
+		had := handed.take(entry, payee, b.consumed[lane].Count)
+		if isCredited := had.kind == minted || had.kind == paid; isCredited != (event.Uncredited.Bit(i) == 0) {
+			l.w.fail(moneyAstray, "a delivery's log says the opposite of the effect %+v", had)
+		}
+		b.endings = append(b.endings, ending{entry, payee, lane, b.consumed[lane], had})
 		if spent.burst += entry.Amount; !isExpired(entry, time) {
 			spent.daily += entry.Amount
 		}
@@ -216,12 +245,12 @@ func (b *books) deliver(w *world, event *bindings.VaultDelivered, table []byte, 
 // rightEffect is the one thing that an entry calls for at a block's time.
 func (e ending) rightEffect(time uint64) effect {
 	switch {
-	case e.Kind != protocol.Deposit && e.Recipient == shunned:
+	case !e.Kind.IsDeposit() && e.payee == shunned:
 		return effect{parked, e.Recipient, e.Amount, e.Count}
-	case e.Kind != protocol.Deposit:
-		return effect{kind: paid, to: e.Recipient, amount: e.Amount}
+	case !e.Kind.IsDeposit():
+		return effect{kind: paid, to: e.payee, amount: e.Amount}
 	case e.Recipient == shunned || isExpired(e.Entry, time):
-		return effect{refunded, e.Sender, e.Amount, e.Count}
+		return effect{refunded, e.RefundTo(), e.Amount, e.Count}
 	default:
 		return effect{kind: minted, to: e.Recipient, amount: e.Amount}
 	}

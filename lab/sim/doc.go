@@ -12,7 +12,9 @@
 //	people.go             users and the admin
 //	faults.go             what goes wrong by accident
 //	liars.go, garble.go   and on purpose
+//	routes.go             several routes on one home ledger, and those who carry transfers between them
 //	oracle.go, books.go   what must never happen
+//	onward.go             the same for onward transfers, and how soon they must move
 //	reverts.go            why a batch reverted
 //	progress.go           what must happen once the faults end
 //

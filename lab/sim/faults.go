@@ -177,7 +177,7 @@ var newCheckpointSize = fault{"checkpoint size changed", func(w *world) func() {
 
 var adminFaults = []fault{
 	{"bridge paused", func(w *world) func() { return set(&w.wishes[w.anyLedger().Side].paused, true) }},
-	{"token paused", func(w *world) func() { return set(&w.wishes[protocol.Ashgrove].tokenPaused, true) }},
+	{"token paused", func(w *world) func() { return set(&w.routes[0].wishes[protocol.Ashgrove].tokenPaused, true) }},
 	newEpoch, newConfirmations, newCheckpointSize,
 	{"signer rotated", func(w *world) func() {
 		s := w.anySigner()
@@ -294,6 +294,11 @@ func (w *world) hosts() []*host {
 	}
 	for _, c := range w.coordinators {
 		all = append(all, &c.host, &c.host)
+	}
+	for _, c := range w.carriers {
+		if c.w == w {
+			all = append(all, &c.host, &c.host)
+		}
 	}
 	return all
 }

@@ -57,8 +57,9 @@ type ledger struct {
 
 // producer makes a chain's blocks. On Ashgrove every route has a view of them, with its own books.
 type producer struct {
-	views []*ledger
-	pool  []*transaction
+	genesis *evmtest.Chain // in which every route deploys its contracts
+	views   []*ledger
+	pool    []*transaction
 
 	// missed are the timestamps of blocks that are due and not yet made. From the tick stalledUntil on, pace are made at a time.
 	missed             []uint64
@@ -91,7 +92,7 @@ type transaction struct {
 	hash        common.Hash
 	from, to    common.Address
 	data        []byte
-	gas         uint64
+	gas, value  uint64
 	tip, feeCap int64
 	signed      bool
 	nonce       uint64
@@ -119,7 +120,7 @@ func (l *ledger) submit(tx *transaction) { l.pool = append(l.pool, tx) }
 func (l *ledger) decode(signed *types.Transaction) *transaction {
 	return &transaction{
 		hash: signed.Hash(), from: must.Get(types.Sender(types.LatestSignerForChainID(l.evm.Rules.ChainID), signed)),
-		to: *signed.To(), data: signed.Data(), gas: signed.Gas(), signed: true, nonce: signed.Nonce(),
+		to: *signed.To(), data: signed.Data(), gas: signed.Gas(), value: signed.Value().Uint64(), signed: true, nonce: signed.Nonce(),
 		tip: saturate(signed.GasTipCap()), feeCap: saturate(signed.GasFeeCap()), route: l.w.route,
 	}
 }
@@ -319,7 +320,7 @@ func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transacti
 	if tx.signed { // If the price has risen since the mempool took it, the call still gets enough gas to start.
 		dataGas = min(l.gasPerByte*uint64(len(tx.data)), tx.gas-min(21_000+40*uint64(len(tx.data)), tx.gas))
 	}
-	result := must.Get(l.evm.Apply(header, world, evmtest.Tx{From: tx.from, To: tx.to, Data: tx.data, Gas: tx.gas - dataGas, Hash: tx.hash}))
+	result := must.Get(l.evm.Apply(header, world, evmtest.Tx{From: tx.from, To: tx.to, Data: tx.data, Gas: tx.gas - dataGas, Value: tx.value, Hash: tx.hash}))
 	result.GasUsed += dataGas
 	return receipt{tx, result}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -275,7 +276,7 @@ func (n *node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common
 		return 0, err
 	}
 	b := n.blocks[at]
-	receipt := must.Get(n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data}))
+	receipt := must.Get(n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data, Value: cmp.Or(call.Value, common.Big0).Uint64()}))
 	for call.Gas = receipt.PeakGas; ; {
 		call.Gas = call.Gas * 64 / 63
 		if _, err := n.evm.Call(b.Header, b.state, call); err == nil {
@@ -324,6 +325,9 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 		return fmt.Errorf("tx fee exceeds the configured cap (%.2f ether)", float64(n.maxCostGwei)/gwei)
 	}
 	tx := n.decode(signed)
+	if n.host.isCarrier {
+		tx.route = byCarrier
+	}
 	n.w.oracle.sent(n, tx, signed.Size(), groupOf(ctx))
 	n.offered[tx.nonce], n.refused = tx, nil
 	if len(tx.data) == 0 { // A sender forgets a call that it has tried to cancel.

@@ -38,6 +38,7 @@ type oracle struct {
 	w *world
 	// items are the entries of every branch, by running hash.
 	items map[common.Hash]*item
+	lots  *protocol.Lots
 	// checkpoints are the height checkpoints that there have been, for each source.
 	checkpoints        [2][]protocol.Checkpoint
 	isHeightCheckpoint [2]map[protocol.Checkpoint]bool
@@ -67,6 +68,8 @@ func (o *oracle) published(l *ledger, fork uint64) {
 		for _, r := range b.receipts {
 			if r.tx.route == o.w.route {
 				o.included(l, b, r)
+			} else if r.tx.route == byCarrier && o.w.route == 0 {
+				o.carried(b, r)
 			}
 		}
 		for _, e := range b.books.endings {
@@ -80,6 +83,9 @@ func (o *oracle) published(l *ledger, fork uint64) {
 		if !o.undermined && l.other().head().books.consumed[lane].Count >= uint64(len(l.finalBlock(l.head().Number, lane).books.outbox[lane])) {
 			o.w.reached("delivered entry lost its confirmations")
 		}
+	}
+	if l.Side == protocol.Ashgrove && len(o.w.routes) > 1 {
+		o.checkForwarder(l)
 	}
 	if o.parted() {
 		o.wronged = true
@@ -128,7 +134,9 @@ func (o *oracle) ended(l *ledger, b *block, e ending) {
 		o.wronged = true
 		o.w.reached("forgery carried out")
 	}
-	o.w.reached(e.effect.kind)
+	if o.w.reached(e.effect.kind); e.Kind > protocol.Refund {
+		o.w.reached(e.Kind.String() + " " + e.effect.kind)
+	}
 	if e.effect.kind == refunded && e.Recipient != shunned {
 		o.w.reached("deadline expired")
 	}
@@ -280,7 +288,7 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 	if beyond && tx.from != o.w.monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
 	}
-	if tx.from == o.w.monitorKey.Address() {
+	if tx.from == o.w.monitorKey.Address() || tx.route == byCarrier {
 		return
 	}
 	if n.host.misled() {

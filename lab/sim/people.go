@@ -21,8 +21,17 @@ type traffic struct {
 }
 
 func (w *world) useBridge(l *ledger) {
-	if w.chance(w.traffic.rate) {
-		l.submit(w.transfers(l, pick(w, 1, 1, w.between(1, w.traffic.burst)), w.traffic.lanes...))
+	if !w.chance(w.traffic.rate) {
+		return
+	}
+	count := pick(w, 1, 1, w.between(1, w.traffic.burst))
+	switch {
+	case len(w.routes) == 1 || w.chance(0.3):
+		l.submit(w.transfers(l, count, w.traffic.lanes...))
+	case l.Side == protocol.Ashgrove:
+		l.submit(w.fastDeposit(count))
+	default:
+		l.submit(w.onwardBurn(count))
 	}
 }
 
@@ -51,9 +60,14 @@ func (l *ledger) pay(from common.Address, lifetime uint32, payments []payment) *
 	}
 	batch := bindings.Batch{Groups: slices.DeleteFunc(groups, func(g bindings.Group) bool { return g.Payments == nil })}
 	if l.Side == protocol.Ashgrove {
-		return l.call(from, l.Bridge, vault.PackDepositMany(lifetime, batch))
+		return l.withFees(l.call(from, l.Bridge, vault.PackDepositMany(lifetime, batch)), len(payments))
 	}
 	return l.call(from, l.Bridge, minter.PackBurnMany(l.other().evm.Rules.ChainID, batch))
+}
+
+func (l *ledger) withFees(tx *transaction, transfers int) *transaction {
+	tx.value = uint64(transfers) * l.feeGwei * gwei
+	return tx
 }
 
 // flood puts that many transfers in the pool, for one block.
@@ -71,10 +85,12 @@ func (w *world) amount(lane int) protocol.Amount {
 
 // wishes are how the admin wants a ledger to be. Reorgs undo its calls, so it repeats them until they hold.
 type wishes struct {
-	paused, tokenPaused bool
-	epoch               uint64
-	depths              [protocol.Lanes]uint64
-	checkpointSize      uint64
+	paused bool
+	// The first route's wishes for Ashgrove are also those of the dollar's issuer.
+	tokenPaused, blocksFickle bool
+	epoch                     uint64
+	depths                    [protocol.Lanes]uint64
+	checkpointSize            uint64
 	caps
 }
 
@@ -84,9 +100,11 @@ func (w *world) govern(l *ledger) (content bool) {
 		return false
 	}
 	to, call := w.nextOrder(l)
-	if call == nil && l.Side == protocol.Ashgrove {
+	if call == nil && l.Side == protocol.Ashgrove && w.route == 0 {
 		if want := w.wishes[l.Side].tokenPaused; want != read(l, l.Token, dollar.PackPaused(), dollar.UnpackPaused) {
 			to, call = l.Token, map[bool][]byte{true: dollar.PackPause(), false: dollar.PackUnpause()}[want]
+		} else if want := w.wishes[l.Side].blocksFickle; len(w.routes) > 1 && want != read(l, l.Token, dollar.PackIsBlacklisted(fickle), dollar.UnpackIsBlacklisted) {
+			to, call = l.Token, map[bool][]byte{true: dollar.PackBlacklist(fickle), false: dollar.PackUnBlacklist(fickle)}[want]
 		}
 	}
 	if call != nil {

@@ -234,15 +234,24 @@ func (l *ledger) survey() (due, blocked, unripe bool) {
 func (w *world) demandDelivery() {
 	w.endFaults()
 	w.inflictLasting()
+	w.deliverAll()
+}
+
+func (w *world) deliverAll() {
 	for waits := 0; !w.drain(); waits++ {
 		w.reached("waited for a cap")
 		if waits == 3 {
 			w.wishes[protocol.Ashgrove].caps, w.wishes[protocol.Brindle].caps = ampleCaps[protocol.Ashgrove], ampleCaps[protocol.Brindle]
 		}
-		w.leap(pick(w, 40*time.Second, 13*time.Hour, 25*time.Hour))
-		for range w.ledgers[protocol.Ashgrove].blockTicks {
-			w.tick()
-		}
+		w.skip(pick(w, 40*time.Second, 13*time.Hour, 25*time.Hour))
+	}
+}
+
+// skip leaps, and lets each ledger make a block.
+func (w *world) skip(span time.Duration) {
+	w.leap(span)
+	for range w.ledgers[protocol.Ashgrove].blockTicks {
+		w.tick()
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 type host struct {
 	w          *world
 	name       string
+	isCarrier  bool
 	nodes      [2]*node
 	links      [2]link
 	clockError time.Duration
@@ -291,7 +292,7 @@ func (c *coordinatorHost) step(source protocol.Side) {
 			RotateSource: c.nodes[source].rotate,
 			Background:   func(task func()) { c.reads[source] = append(c.reads[source], &backgroundRead{task: task}) },
 			Key:          c.w.coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
-			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
+			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.w.logger("coordinator", c.index, "direction", source.Outbound()),
 		})
 	}
 	c.steppedAt[source] = c.w.ledgers[1-source].head()
@@ -400,8 +401,9 @@ func (p *planWatcher) PendingNonce(ctx context.Context, account common.Address) 
 	return p.node.PendingNonce(ctx, account)
 }
 
-func (c *coordinatorHost) log(source protocol.Side) *slog.Logger {
-	if c.w.trace == nil {
+// logger writes to the trace.
+func (w *world) logger(attributes ...any) *slog.Logger {
+	if w.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	timeless := func(_ []string, attribute slog.Attr) slog.Attr {
@@ -410,8 +412,8 @@ func (c *coordinatorHost) log(source protocol.Side) *slog.Logger {
 		}
 		return attribute
 	}
-	handler := slog.NewTextHandler(c.w.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: timeless})
-	return slog.New(handler).With("coordinator", c.index, "direction", source.Outbound())
+	handler := slog.NewTextHandler(w.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: timeless})
+	return slog.New(handler).With(attributes...)
 }
 
 // monitorHost is the reserve monitor.

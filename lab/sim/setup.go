@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -72,6 +73,7 @@ type terms struct {
 	// If tagDistance is not zero, the outbox is final by a tag, which moves in a tick with the chance tagPace.
 	tagDistance uint64
 	tagPace     float64
+	feeGwei     uint64 // for each transfer
 	caps
 	limits coordinator.LedgerConfig
 	habits
@@ -141,11 +143,21 @@ func (w *world) newLedger(s protocol.Side, t terms) *ledger {
 		chain.EmulateArbitrum()
 	}
 	l := &ledger{w: w, Side: s, End: end, terms: t, evm: chain.EVM, sizes: []uint64{t.checkpointSize}, deepest: t.depths[2]}
-	l.producer = &producer{baseFee: usualFee, views: []*ledger{l}}
-	l.deploy(chain)
+	l.producer = &producer{baseFee: usualFee, genesis: chain}
+	if first := w.routes[0].ledgers[s]; s == protocol.Ashgrove && first != nil {
+		l.producer, l.evm = first.producer, first.evm
+	}
+	l.views = append(l.views, l)
+	l.deploy(l.genesis)
 	genesis := &block{
 		Header: ethrpc.Header{Hash: w.freshHash(), Time: chain.Tip().Time, BaseFee: big.NewInt(usualFee)},
-		state:  chain.Tip().State, books: w.openBooks(s, t.depths), answers: map[string][]byte{}, timeless: map[string][]byte{},
+		state:  l.genesis.Tip().State, books: w.openBooks(s, t.depths), answers: map[string][]byte{}, timeless: map[string][]byte{},
+	}
+	if l != l.views[0] {
+		genesis.Header = l.views[0].head().Header
+		for _, earlier := range l.views[:len(l.views)-1] {
+			earlier.head().state = genesis.state
+		}
 	}
 	l.history, l.blocks = []branch{{blocks: []*block{genesis}}}, map[common.Hash]*block{genesis.Hash: genesis}
 	return l
@@ -176,6 +188,12 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), l.w.monitorKey.Address())
 	settings.Confirmations, settings.CheckpointSize, settings.Caps, settings.Timelock = narrow(l.depths), uint32(l.checkpointSize), l.caps, timelock
 	settings.Coordinators = evmtest.Addresses(l.w.coordinatorKeys...)
+	settings.FeesGwei = [...]uint64{l.feeGwei, l.feeGwei, l.feeGwei}
+	for _, other := range l.w.routes {
+		if other != l.w {
+			settings.Routes = append(settings.Routes, bridge.RouteTo(other.deployment))
+		}
+	}
 	if l.tagDistance > 0 {
 		settings.FinalityTag = protocol.TagFinalized
 	}

@@ -39,15 +39,25 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at tick %d: %s", v.K
 // Coverage counts how often each noteworthy state was reached.
 type Coverage map[string]int
 
-// FirstTagSeed is the first of the seeds in which a ledger is final by a tag.
-const FirstTagSeed = 1_000_000_000
+const (
+	// FirstTagSeed is the first of the seeds in which a ledger is final by a tag.
+	FirstTagSeed = 1_000_000_000
+	// FirstRoutesSeed ends those. From it on, seeds have several routes, with fast deposits and onward transfers.
+	FirstRoutesSeed = 2_000_000_000
+)
 
 // Run plays one seed. If trace is not nil, it gets an account of the run.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	story := pick(w, stories...)
-	if w.hasTags = seed >= FirstTagSeed; w.hasTags {
-		story = pick(w, tagStories...)
+	switch {
+	case seed >= FirstRoutesSeed:
+		story = pick(w, routeStories...)
+		for range w.between(1, 2) {
+			w.addRoute()
+		}
+	case seed >= FirstTagSeed:
+		story, w.hasTags = pick(w, tagStories...), true
 	}
 	return w.play(seed, story)
 }
@@ -71,7 +81,10 @@ func (w *world) play(seed uint64, story story) (result Result) {
 	}()
 
 	w.reached("story: " + story.name)
-	w.populate(story.caps)
+	for _, route := range w.routes {
+		route.populate(story.caps)
+	}
+	w.hireCarriers()
 	story.play(w)
 	return result
 }

@@ -21,7 +21,10 @@ type run struct {
 	ticks  int
 	hashes int
 
-	routes []*world
+	routes   []*world
+	carriers []*carrierHost // if there are several routes
+	// isQuiet means that one carrier has a ledger without reorgs to itself, so that no call may be wasted.
+	isQuiet bool
 	// actors each get a turn in every tick.
 	actors   []func()
 	troubles []trouble
@@ -69,7 +72,7 @@ func (r *run) addRoute() *world {
 
 func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
 	w.oracle = &oracle{
-		w: w, items: map[common.Hash]*item{}, plans: map[common.Hash]plan{},
+		w: w, lots: new(protocol.Lots), items: map[common.Hash]*item{}, plans: map[common.Hash]plan{},
 		isHeightCheckpoint: [2]map[protocol.Checkpoint]bool{{}, {}},
 		signatures:         map[statement]map[common.Address]protocol.Signature{},
 	}
@@ -77,6 +80,9 @@ func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
 	for s, t := range w.drawTerms() {
 		if w.adjust != nil {
 			w.adjust(protocol.Side(s), &t)
+		}
+		if len(w.routes) > 1 {
+			w.joinNetwork(protocol.Side(s), &t)
 		}
 		t.caps = drawCaps(w, protocol.Side(s))
 		w.logf("%s: %+v", protocol.Side(s), t)
@@ -147,11 +153,15 @@ func (w *world) outage(blocks int, span time.Duration) {
 	for range blocks {
 		w.ticks++
 		w.now = w.now.Add((span / time.Duration(blocks)).Truncate(time.Second))
-		for _, l := range w.ledgers {
-			if w.chance(0.2) {
-				w.useBridge(l)
+		for _, route := range w.routes {
+			for _, l := range route.ledgers {
+				if w.chance(0.2) {
+					route.useBridge(l)
+				}
+				if l == l.views[0] {
+					l.mine()
+				}
 			}
-			l.mine()
 		}
 		w.now = w.now.Add(time.Second)
 	}
@@ -169,6 +179,9 @@ func (w *world) record(parts ...any) {
 
 func (w *world) logf(format string, args ...any) {
 	if w.trace != nil {
+		if len(w.routes) > 1 {
+			format = fmt.Sprintf("route %d: %s", w.route, format)
+		}
 		fmt.Fprintf(w.trace, "%5d  %s\n", w.ticks, fmt.Sprintf(format, args...))
 	}
 }

@@ -50,7 +50,7 @@ type Options struct {
 	// Key must send nothing else on the home ledger. Without one, the Carrier only watches.
 	Key    keys.Key
 	Limits coordinator.LedgerConfig
-	// MaxVaultFee is the most wei to pay a second Vault for one transfer. Nil sets no limit.
+	// MaxVaultFee is the most wei to pay a second Vault for each transfer that a call offers it. Nil sets no limit.
 	MaxVaultFee *big.Int
 	Standby     bool
 	Patience    time.Duration
@@ -125,6 +125,9 @@ func (c *Carrier) Step(ctx context.Context, now time.Time) error {
 	return cmp.Or(settleErr, errors.Join(errs...))
 }
 
+// HasMore reports whether the last Step left work that the next can do at once.
+func (c *Carrier) HasMore() bool { return c.hasMore }
+
 // look moves to the newest head.
 func (c *Carrier) look(ctx context.Context, now time.Time) error {
 	head, err := c.options.Ledger.Head(ctx)
@@ -154,7 +157,7 @@ func (c *Carrier) Obstacle() error {
 			case p.refused.transfers != nil:
 				return errors.New("the token will not pay a refund address now, so the Forwarder keeps its dollars until it does")
 			case p.isLate(c.head):
-			case isClosed:
+			case isClosed && !o.isOver(c.headSince):
 				return fmt.Errorf("the route to chain %d takes no onward transfers now: %s", p.ChainID, o.reason)
 			}
 		}

@@ -154,6 +154,17 @@ func TestTheSecondVaultsFeeIsPaidUpToTheLimit(t *testing.T) {
 	}
 }
 
+func TestALaneWhoseFeeIsTooHighHoldsUpNoOther(t *testing.T) {
+	w := newWorld(t, nil)
+	terms := bindings.Terms{Minimum: common.Big1, FeesGwei: [3]uint64{1, 1_000_000, 1_000_000}, FeeRecipient: carol}
+	w.timelocked(1, w.routes[1].Ashgrove.Bridge, bridge.Endpoint.PackSetTerms(terms))
+	w.burn(toCedar, carol, 5)
+	w.burnTo(toCedar, carol, protocol.Payment{Recipient: bob, Amount: 200 * usualAmount})
+	w.deliver()
+	w.run(1)
+	w.expect(5, 200)
+}
+
 func TestAStartFindsAParcelOfAnyAgeAndServesNewOnesMeanwhile(t *testing.T) {
 	w := newWorld(t, nil)
 	w.burn(toCedar, carol, 2)

@@ -57,7 +57,7 @@ type parcel struct {
 	id      common.Hash
 	waiting *big.Int
 	isStale bool // waiting must be read again
-	// passedOver are those that the second Vault would not take, and refused those that the token would not pay back.
+	// passedOver are those that the second Vault would not take, or not at a fee that we pay, and refused those that the token would not pay back.
 	passedOver, refused setback
 	// dueSince is when there was first a call to make for it, or zero.
 	dueSince moment

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// A second route that has refused a call is tried again after closedFor, and one that the Forwarder lacks after unknownFor.
+	// A second route that has refused a call is tried again after closedFor, and one that is unknown or too costly after unknownFor.
 	closedFor, unknownFor = 5 * time.Second, time.Minute
 	// A refund address that the token has refused is tried again after leastRefusedFor, and then ever less often.
 	leastRefusedFor, mostRefusedFor = 15 * time.Second, 30 * time.Minute
@@ -114,20 +115,31 @@ func (c *Carrier) judge(t *trial, maxGas uint64, now time.Time) (passed bool, _ 
 		} else if t.back != nil {
 			first.refuse(t.back, now)
 		} else {
-			s.close(t.chainID(), fmt.Errorf("one parcel needs over %d gas", maxGas), now)
+			s.close(t.chainID(), fmt.Errorf("one parcel needs over %d gas", maxGas), now, unknownFor)
 		}
-	case isCostly || ethrpc.IsRevert(t.err):
-		if revert, _ := errors.AsType[bridge.Revert](t.err); revert.Name == "NothingWaiting" {
+	case isCostly:
+		// Each lane has its own fee, so the parcels of the lower lanes may still go.
+		top := slices.MaxFunc(t.parcels, func(a, b *parcel) int { return a.Lane - b.Lane })
+		for _, p := range t.parcels {
+			if p.Lane == top.Lane {
+				p.passedOver = setback{transfers: p.waiting, until: now.Add(unknownFor)}
+			}
+		}
+		s.close(t.chainID(), t.err, now, 0)
+		c.hasMore = true
+	case ethrpc.IsRevert(t.err):
+		pause := closedFor
+		switch revert, _ := errors.AsType[bridge.Revert](t.err); revert.Name {
+		case "NoRoute":
+			pause = unknownFor
+		case "NothingWaiting":
 			s.doubt()
 			s.isLevel = false
 		}
-		s.close(t.chainID(), t.err, now)
+		s.close(t.chainID(), t.err, now, pause)
 	case t.err != nil:
 		return false, fmt.Errorf("simulate a call of the Forwarder %s: %w", s.Address, t.err)
 	default:
-		if t.back == nil {
-			delete(s.closed, t.chainID())
-		}
 		t.gas = min(t.gas+t.gas/4+spareGas, maxGas)
 		return true, nil
 	}
@@ -147,15 +159,13 @@ func (p *parcel) refuse(transfers *big.Int, now time.Time) (isFirst bool) {
 }
 
 // close leaves a ledger's parcels to wait, until its route takes them or their hour is over.
-func (s *shelf) close(chainID uint64, cause error, now time.Time) {
-	reason, pause := cause.Error(), closedFor
-	revert, _ := errors.AsType[bridge.Revert](cause)
-	if revert.Name == "NoRoute" {
-		pause = unknownFor
-	}
+func (s *shelf) close(chainID uint64, cause error, now time.Time, pause time.Duration) {
+	maps.DeleteFunc(s.closed, func(_ uint64, o obstacle) bool { return o.isOver(now) })
 	if _, isKnown := s.closed[chainID]; !isKnown {
-		s.Log.Warn("a second route takes no onward transfers; each waits for it for an hour, and then goes back", "chain_id", chainID, "reason", reason)
+		s.Log.Warn("onward transfers wait for their second route, and go back if that takes an hour", "chain_id", chainID, "reason", cause)
 	}
-	maps.DeleteFunc(s.closed, func(_ uint64, o obstacle) bool { return now.Sub(o.until) > unknownFor })
-	s.closed[chainID] = obstacle{reason, now.Add(pause)}
+	s.closed[chainID] = obstacle{cause.Error(), now.Add(pause)}
 }
+
+// isOver reports that the route has had time to refuse again, and has not.
+func (o obstacle) isOver(now time.Time) bool { return now.Sub(o.until) > 2*unknownFor }
