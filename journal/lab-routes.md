@@ -35,7 +35,7 @@ So every existing rule covers them, the caps and the backing included. The other
 What is new is small. A fast payment is known by its lot's ID and its place there, which no reorg changes, and may go through a fill and its repayment, or a mint. An onward transfer is followed into the Forwarder by the first route's checker.
 Only the last step needs two routes: each departure must match one deposit of the second route, in the same transaction. That join covers the surviving branches only.
 
-The test takes its logs from the real contracts, so that the checker cannot merely agree with a hand-written idea of them, and then plants 15 faults by editing those logs. It is in `lab/gas`, which alone can deploy those contracts.
+The test takes its logs from the real contracts, so that the checker cannot merely agree with a hand-written idea of them, and then plants 15 faults by editing those logs.
 
 ## A fork at a moment of the run
 
@@ -63,7 +63,7 @@ The first run of `fork-day` found two bugs that the simulation and the test on s
 
 It is an entry that names a block's number, and every block with that number carries it out. Putting it in one block was simpler, but a random reorg would then undo the fault.
 
-There are no onward transfers yet, so the attacker makes one by hand: it burns to itself, and deposits half of what arrives on the next route.
+The attacker sends half of its batches through `burnOnward`.
 
 At first it waited to see its balance, so its burns came a block after the counterfeit. In `broken-routes` the monitor paused Dunlin within that block, and the attacker burned nothing: the run tested the pause, and not the money.
 It now sends its first burns for the counterfeit's own block, as one who controls the ledger would.

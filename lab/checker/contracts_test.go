@@ -1,4 +1,4 @@
-package main
+package checker_test
 
 import (
 	"math/big"
@@ -19,8 +19,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// This file shows the lab's checker what the real contracts log of fills and onward transfers, and then plants faults in that.
-// It is here because no network deploys those contracts yet.
+// This file shows the checker what the real contracts log of fills and onward transfers, and then plants faults in that.
 
 const (
 	onAshgrove = iota
@@ -47,140 +46,120 @@ type history struct {
 	expect scenario.Expect
 }
 
+// rehearsal makes a history on two routes.
 type rehearsal struct {
 	history
-	t                     *testing.T
-	vault, minter         *end
-	cedarVault, cedarMint *end
-	seen                  [3]int
+	t              *testing.T
+	brindle, cedar *evmtest.Route
+	ledgers        [3]*evmtest.Node
+	seen           [3]int
 }
 
-var began = time.Unix(1_800_000_000, 0)
+var (
+	began = time.Unix(1_800_000_000, 0)
+	user  = common.Address{0xa1}
+	offer = protocol.Offer{FeeBps: 5, FillBy: 1 << 39}
+)
+
+func holder(n byte) common.Address { return common.Address{0xb0, n} }
 
 func newRehearsal(t *testing.T) *rehearsal {
-	r := &rehearsal{t: t, vault: setting{}.newEnd(protocol.Payouts), minter: setting{}.newEnd(protocol.Deposits), seen: [3]int{1, 1, 1}}
-	r.cedarVault = r.vault.addRoute()
-	route := protocol.Leg{Direction: protocol.Deposits, Source: r.cedarVault.route.Destination, Destination: r.cedarVault.route.Source}
-	r.cedarMint = &end{Chain: evmtest.NewChain(cedarID, new(began)), End: route.Destination, route: route, cursors: route.Origin(), keys: r.vault.keys}
-	settings := evmtest.Settings(protocol.Brindle, user, evmtest.Addresses(r.vault.keys...))
-	must.NoError(t, r.cedarMint.Deploy(r.cedarVault.route, evmtest.Key("cedar").Address(), issuer, settings))
-	r.cedarMint.refuse(holder(9))
-	r.vault.as(issuer, tokenABI.PackMint(user, big.NewInt(1_000*int64(protocol.Unit))))
-	for _, ends := range [][2]*end{{r.vault, r.minter}, {r.cedarVault, r.cedarMint}} {
-		setup := checker.Setup{ChainID: ends[1].ChainID}
-		for side, e := range ends {
+	routes := must.Get(evmtest.NewRoutes(new(began), nil, "brindle", "cedar"))
+	r := &rehearsal{t: t, brindle: routes[0], cedar: routes[1], seen: [3]int{1, 1, 1}}
+	r.ledgers = [...]*evmtest.Node{r.brindle.Nodes[protocol.Ashgrove], r.brindle.Nodes[protocol.Brindle], r.cedar.Nodes[protocol.Brindle]}
+	for _, route := range routes {
+		setup := checker.Setup{ChainID: route.Brindle.ChainID}
+		for _, side := range protocol.Sides {
+			e := route.End(side)
 			setup.Contracts[side] = checker.Contracts{End: e.Bridge, Inbox: e.Inbox, Custodian: e.Custodian, Token: e.Token, Forwarder: e.Forwarder}
 			setup.Caps[side] = checker.Caps{Daily: 1 << 50, Burst: 1 << 50, RefillSeconds: 1}
 		}
 		r.setups = append(r.setups, setup)
 	}
-	r.note("")
+	r.mine(onCedar, "", evmtest.Tx{From: r.cedar.Admin.Address(), To: r.cedar.Brindle.Custodian, Data: bridge.Mint.PackSetRefused(holder(9), true)})
+	r.note("", r.brindle.Fund(protocol.Ashgrove, user, 1_000*protocol.Unit))
 	return r
 }
 
-// note adds the blocks that are new, and names the last.
-func (r *rehearsal) note(name string) {
+// note takes the outcome of a step. It adds the blocks that are new, and names the last.
+func (r *rehearsal) note(name string, err error) {
 	r.t.Helper()
-	for ledger, e := range []*end{r.vault, r.minter, r.cedarMint} {
-		for _, b := range e.Blocks[r.seen[ledger]:] {
+	must.NoError(r.t, err)
+	for ledger, node := range r.ledgers {
+		for _, b := range node.Blocks[r.seen[ledger]:] {
 			s := mined{ledger: ledger, time: b.Time, tx: b.Hash}
 			for _, log := range b.Logs {
 				s.logs = append(s.logs, &log)
 			}
 			r.steps = append(r.steps, s)
 		}
-		r.seen[ledger] = len(e.Blocks)
-	}
-	for _, e := range []*end{r.vault, r.minter, r.cedarVault, r.cedarMint} {
-		must.NoError(r.t, e.err)
+		r.seen[ledger] = len(node.Blocks)
 	}
 	r.steps[len(r.steps)-1].name = name
 }
 
-// send has the user send a batch of 100 dollars to each recipient, and returns its entries.
-func (r *rehearsal) send(from *end, like scenario.Transfer, recipients []common.Address, pack func(bindings.Batch) []byte) []protocol.Entry {
-	var payments []byte
+func (r *rehearsal) mine(ledger int, name string, tx evmtest.Tx) {
+	r.t.Helper()
+	r.note(name, r.ledgers[ledger].Mine(tx))
+}
+
+// deliver waits until a direction's entries are final, and delivers them.
+func (r *rehearsal) deliver(route *evmtest.Route, direction protocol.Direction, name string) {
+	r.t.Helper()
+	route.Nodes[direction.Source()].Pass(2)
+	r.note("", nil)
+	r.note(name, route.Relay(direction))
+}
+
+// send has the user send 100 dollars to each recipient, in one transaction.
+func (r *rehearsal) send(side protocol.Side, like scenario.Transfer, recipients []common.Address, tx func(...protocol.Payment) evmtest.Tx) {
+	var payments []protocol.Payment
 	for _, recipient := range recipients {
-		payments = protocol.AppendPayment(payments, recipient, 100*protocol.Unit)
+		payments = append(payments, protocol.Payment{Recipient: recipient, Amount: 100 * protocol.Unit})
 	}
 	like.At, like.From, like.Amount = time.Duration(len(r.steps))*time.Second, user, 100*scenario.Unit
-	from.call(from.Bridge, pack(bindings.Batch{Groups: []bindings.Group{{FirstRef: series.Ref(from.numbers[0]), Payments: payments}}}))
-	from.numbers[0] += uint64(len(recipients))
-	side := from.route.Direction.Destination()
+	r.mine(int(side), "", tx(payments...))
 	for like.Nth, like.To = range recipients {
-		r.sent[side] = append(r.sent[side], record.Sent{Transfer: like, Tx: from.Tip().Hash, SentAt: like.At, Attempts: 1})
+		r.sent[side] = append(r.sent[side], record.Sent{Transfer: like, Tx: r.ledgers[side].Tip().Hash, SentAt: like.At, Attempts: 1})
 	}
-	r.note("")
-	return queuedBy(from)
-}
-
-// queuedBy returns the entries that an end queued in the last block.
-func queuedBy(e *end) (entries []protocol.Entry) {
-	logs := slices.DeleteFunc(slices.Clone(e.Tip().Logs), func(log types.Log) bool { return log.Address != e.Bridge })
-	for _, run := range must.Get(bridge.Bridge{End: e.End}.ParseRuns(logs)) {
-		if run.Notes != nil {
-			entries = append(entries, run.Entries...)
-		}
-	}
-	return entries
-}
-
-// finalize lets a ledger make the blocks that its entries wait for.
-func (r *rehearsal) finalize(e *end) {
-	e.Pass(2)
-	r.note("")
 }
 
 // fillAndRepay has the user fill its own fast deposit to two recipients.
 func (r *rehearsal) fillAndRepay() {
-	deposit := r.send(r.vault, scenario.Transfer{}, slices.Repeat([]common.Address{user}, 6), func(b bindings.Batch) []byte { return vaultABI.PackDepositMany(0, b) })
-	r.finalize(r.vault)
-	r.minter.deliver(deposit, threshold)
-	r.note("")
-
-	lot := bridge.LotFill{Sender: user, Ref: series.Ref(r.vault.numbers[0]), Offer: offer, First: 7}
-	fast := r.send(r.vault, scenario.Transfer{IsFast: true}, []common.Address{holder(1), holder(2)}, func(b bindings.Batch) []byte {
-		return vaultABI.PackDepositFast(0, bridge.PackOffer(offer), b)
+	vault := r.brindle.Ashgrove.Bridge
+	r.send(protocol.Ashgrove, scenario.Transfer{}, slices.Repeat([]common.Address{user}, 6), func(payments ...protocol.Payment) evmtest.Tx {
+		batch := bindings.Batch{Groups: []bindings.Group{{Payments: protocol.PackPayments(payments)}}}
+		return evmtest.Tx{From: user, To: vault, Data: bridge.Endpoint.PackDepositMany(0, batch)}
 	})
-	for _, entry := range fast {
-		lot.Payments = append(lot.Payments, protocol.Payment{Recipient: entry.Recipient, Amount: entry.Amount})
-	}
-	r.minter.call(r.minter.Bridge, bridge.PackFill(0, []bridge.LotFill{lot}))
-	r.note("fill")
-	r.finalize(r.vault)
-	r.minter.deliver(fast, threshold)
-	r.note("repayment")
+	r.deliver(r.brindle, protocol.Deposits, "")
+
+	fast := evmtest.FastDeposit{From: user, Ref: protocol.Series{1}.Ref(0), Offer: offer}
+	r.send(protocol.Ashgrove, scenario.Transfer{IsFast: true}, []common.Address{holder(1), holder(2)}, func(payments ...protocol.Payment) evmtest.Tx {
+		fast.Payments = payments
+		return fast.Tx(vault)
+	})
+	r.mine(onBrindle, "fill", fast.Fill(user, r.brindle.Brindle.Bridge, 7))
+	r.deliver(r.brindle, protocol.Deposits, "repayment")
 }
 
 // hold burns onward to Cedar, and returns the parcels that the Forwarder then holds.
 func (r *rehearsal) hold(name string, recipients ...common.Address) []protocol.Parcel {
-	burns := r.send(r.minter, scenario.Transfer{IsOnward: true, OnwardTo: 1}, recipients, func(b bindings.Batch) []byte {
-		return minterABI.PackBurnOnward(big.NewInt(cedarID), common.Address{}, b)
+	r.send(protocol.Brindle, scenario.Transfer{IsOnward: true, OnwardTo: 1}, recipients, func(payments ...protocol.Payment) evmtest.Tx {
+		return evmtest.BurnOnward(user, r.brindle.Brindle.Bridge, r.cedar.Brindle.ChainID, common.Address{}, payments...)
 	})
-	r.finalize(r.minter)
-	r.vault.deliver(burns, threshold)
-	r.note(name)
-	return evmtest.Parcels(r.vault.Tip())
+	r.deliver(r.brindle, protocol.Payouts, name)
+	return evmtest.Parcels(r.ledgers[onAshgrove].Tip())
 }
 
 // goOnward has one transfer minted on Cedar, one refunded from there, and one given back by the Forwarder.
 func (r *rehearsal) goOnward() {
-	r.vault.call(r.vault.Forwarder, bridge.PackForward(cedarID, r.hold("hold", holder(3), holder(9))))
-	r.note("forward")
-	deposits := queuedBy(r.cedarVault)
-	r.finalize(r.vault)
-	r.cedarMint.deliver(deposits, threshold)
-	r.note("")
-	refunds := queuedBy(r.cedarMint)
-	r.finalize(r.cedarMint)
-	r.cedarVault.cursors = r.cedarVault.route.Origin()
-	r.cedarVault.deliver(refunds, threshold)
-	r.note("")
+	r.note("forward", r.brindle.Forward(r.hold("hold", holder(3), holder(9))...))
+	r.deliver(r.cedar, protocol.Deposits, "")
+	r.deliver(r.cedar, protocol.Payouts, "")
 
 	late := r.hold("", holder(4))
-	r.vault.Wait(3_601)
-	r.vault.call(r.vault.Forwarder, bridge.PackGiveBack(late[0], common.Big1))
-	r.note("return")
+	r.ledgers[onAshgrove].Wait(3_601)
+	r.mine(onAshgrove, "return", evmtest.Tx{From: user, To: r.brindle.Ashgrove.Forwarder, Data: bridge.PackGiveBack(late[0], common.Big1)})
 }
 
 func (h history) judge(t *testing.T) *checker.Report {
@@ -233,12 +212,12 @@ func (s *mined) dropLogs(of common.Address) {
 // mintedAnyway turns a repayment into mints to the lot's two recipients.
 func (r *rehearsal) mintedAnyway(repayment []*types.Log) (logs []*types.Log) {
 	for _, log := range repayment {
-		if log.Address == r.minter.Token {
+		if log.Address == r.brindle.Brindle.Token {
 			for _, recipient := range []common.Address{holder(1), holder(2)} {
 				topics := []common.Hash{log.Topics[0], {}, common.BytesToHash(recipient[:])}
 				logs = append(logs, &types.Log{Address: log.Address, Topics: topics, Data: common.BigToHash(big.NewInt(int64(100 * scenario.Unit))).Bytes()})
 			}
-		} else if _, err := minterABI.UnpackRepaidEvent(log); err != nil {
+		} else if _, err := bridge.Minter.UnpackRepaidEvent(log); err != nil {
 			logs = append(logs, log)
 		}
 	}
@@ -266,14 +245,14 @@ func TestTheCheckerFollowsRealFillsAndOnwardTransfersAndCatchesPlantedFaults(t *
 		t.Errorf("the legs are %d releases, %d mints and %d refunds", report.Release.Count, cedar.Mint.Count, cedar.Refund.Count)
 	}
 
-	forwarder := r.vault.Forwarder
+	forwarder := r.brindle.Ashgrove.Forwarder
 	for name, planted := range map[string]struct {
 		plant func(*history)
 		want  checker.Kind
 	}{
 		"the Forwarder keeps no record":     {func(h *history) { h.at("hold").dropLogs(forwarder) }, checker.OnwardLost},
-		"the second Vault queues nothing":   {func(h *history) { h.at("forward").dropLogs(r.cedarVault.Bridge) }, checker.OnwardLost},
-		"a transfer is given back unpaid":   {func(h *history) { h.at("return").dropLogs(r.vault.Token) }, checker.OnwardLost},
+		"the second Vault queues nothing":   {func(h *history) { h.at("forward").dropLogs(r.cedar.Ashgrove.Bridge) }, checker.OnwardLost},
+		"a transfer is given back unpaid":   {func(h *history) { h.at("return").dropLogs(r.brindle.Ashgrove.Token) }, checker.OnwardLost},
 		"a transfer stays in the Forwarder": {func(h *history) { h.at("return").logs = nil }, checker.NotDrained},
 		"a parcel is forwarded twice":       {func(h *history) { h.repeat(*h.at("forward")) }, checker.OnwardTwice},
 		"a transfer is given back twice":    {func(h *history) { h.repeat(*h.at("return")) }, checker.OnwardTwice},
@@ -283,12 +262,12 @@ func TestTheCheckerFollowsRealFillsAndOnwardTransfersAndCatchesPlantedFaults(t *
 			h.repeat(again)
 		}, checker.OnwardTwice},
 		"the user named another ledger":   {func(h *history) { h.sent[protocol.Brindle][0].OnwardTo = 0 }, checker.BrokenRule},
-		"a fill pays nobody":              {func(h *history) { h.at("fill").dropLogs(r.minter.Token) }, checker.BadFill},
+		"a fill pays nobody":              {func(h *history) { h.at("fill").dropLogs(r.brindle.Brindle.Token) }, checker.BadFill},
 		"a stranger is repaid":            {func(h *history) { h.at("fill").logs = nil }, checker.BadFill},
 		"a payment is filled twice":       {func(h *history) { h.repeat(*h.at("fill")) }, checker.CreditedTwice},
 		"a filled payment is minted too":  {func(h *history) { h.at("repayment").logs = r.mintedAnyway(h.at("repayment").logs) }, checker.CreditedTwice},
 		"the filler is never repaid":      {func(h *history) { h.at("repayment").logs, h.expect.Drained = nil, nil }, checker.Unexpected},
-		"the repayment is not minted":     {func(h *history) { h.at("repayment").dropLogs(r.minter.Token) }, checker.Missing},
+		"the repayment is not minted":     {func(h *history) { h.at("repayment").dropLogs(r.brindle.Brindle.Token) }, checker.Missing},
 		"the user offered fillers no fee": {func(h *history) { h.sent[protocol.Ashgrove][6].IsFast = false }, checker.BrokenRule},
 	} {
 		h := r.history
