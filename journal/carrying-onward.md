@@ -38,7 +38,7 @@ Paying any fee would let the second route's admin, or anyone who burns a cent at
 The coordinator pays up to a limit for each transfer, 0.0001 of the coin by default. It learns the amount from the Vault's `WrongFee`, and so needs to know nothing of the second route.
 
 The simulation's first oracle wanted no transfer ever to be paid for above the limit, and 5 of 40 seeds failed: a call that also offers transfers which the Vault passes over stays within the limit on average.
-The limit is there to bound what each burn can cost the key, which the average does, so the oracle now checks that. Reading those seeds showed a real fault beside it. One transfer in a lane with a high fee
+The limit is there to bound what each burn can cost the key, which the average does, so the oracle now checks that. That pointed to a real fault beside it. One transfer in a lane with a high fee
 kept every lane's parcels for that ledger waiting. Only the highest lane of such a call is set back now.
 
 ## What the deliveries cost

@@ -66,6 +66,9 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 	case len(reply.Result) == 0:
 		return rpc.ErrNoResult
 	}
+	if err := spend(ctx, l, len(reply.Result)); err != nil {
+		return err
+	}
 	return decodeBounded(reply.Result, result)
 }
 

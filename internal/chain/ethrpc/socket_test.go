@@ -2,8 +2,10 @@ package ethrpc_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,5 +98,27 @@ func TestARefusalWithoutAnIDDoesNotShowThatATransactionWasRefused(t *testing.T) 
 	})
 	if err := node.Send(t.Context(), types.NewTx(&types.LegacyTx{})); !ethrpc.IsTooLarge(err) || ethrpc.IsRefusal(err) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAStepKeepsNoMoreRepliesThanItsBudget(t *testing.T) {
+	t.Parallel()
+	const replyBytes = 8 << 20
+	long := strings.Repeat("0", replyBytes-4)
+	node := overSocket(t, func(request rpcRequest) []string {
+		if request.Method != "eth_call" {
+			return []string{healthyReply(request)}
+		}
+		return []string{fmt.Sprintf(`{"jsonrpc":"2.0","id":%s,"result":"0x%s"}`, request.ID, long)}
+	})
+	call := func(ctx context.Context, _ int) ([]byte, error) {
+		return node.Call(ctx, ethereum.CallMsg{}, common.Hash{})
+	}
+	outputs, err := ethrpc.Each(ethrpc.WithBudget(t.Context()), node, 10, call)
+	if kept := len(slices.DeleteFunc(outputs, func(output []byte) bool { return output == nil })); kept != 8 || err == nil {
+		t.Errorf("%d replies of 8 MiB were kept: %v", kept, err)
+	}
+	if _, err := call(ethrpc.WithBudget(t.Context()), 0); err != nil {
+		t.Errorf("the next step gets %v", err)
 	}
 }

@@ -98,7 +98,7 @@ func (d *Driver) Run(ctx context.Context) {
 
 func (d *Driver) step(ctx context.Context) error {
 	d.mu.Lock()
-	err := d.lag.Step(func() error { return d.relayer.Step(ctx, time.Now()) })
+	err := d.lag.Step(func() error { return d.relayer.Step(ethrpc.WithBudget(ctx), time.Now()) })
 	d.health.setThreshold(d.relayer.signatures.threshold)
 	d.mu.Unlock()
 

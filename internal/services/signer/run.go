@@ -80,9 +80,9 @@ func drive(svc *daemon.Route, attester *Attester) (onHead func()) {
 
 	svc.Go(func(ctx context.Context) { lag.Log(ctx, log) })
 	attester.Feed().expectSteps()
-	svc.Loop(log, nil, retryEvery, attester.Settle)
+	svc.Loop(log, nil, retryEvery, func(ctx context.Context) error { return attester.Settle(ethrpc.WithBudget(ctx)) })
 	svc.Loop(log, read, retryEvery, func(ctx context.Context) error {
-		err := attester.readLogs(ctx, sign.Poke)
+		err := attester.readLogs(ethrpc.WithBudget(ctx), sign.Poke)
 		if err == nil && attester.unread() > 0 {
 			read.Poke()
 		}
@@ -90,7 +90,7 @@ func drive(svc *daemon.Route, attester *Attester) (onHead func()) {
 	})
 	svc.Loop(log, sign, retryEvery, func(ctx context.Context) error {
 		defer report()
-		err := lag.Step(func() error { return attester.Step(ctx, time.Now()) })
+		err := lag.Step(func() error { return attester.Step(ethrpc.WithBudget(ctx), time.Now()) })
 		if attester.MoreToSign() {
 			sign.Poke()
 		}

@@ -105,7 +105,7 @@ func (c *Carrier) Step(ctx context.Context, now time.Time) error {
 	}
 	settleErr := c.settle(ctx, now)
 	errs, _ := ethrpc.Each(ctx, c.options.Ledger, len(c.shelves), func(ctx context.Context, i int) (error, error) {
-		return c.shelves[i].follow(ctx, c.options.Ledger, c.head, now), nil
+		return c.shelves[i].follow(ethrpc.WithBudget(ctx), c.options.Ledger, c.head, now), nil
 	})
 	o := outlook{
 		moment: moment{now, c.heads}, head: c.head, maxBytes: c.options.Limits.MaxTxBytes,
