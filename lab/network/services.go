@@ -28,7 +28,7 @@ func (w *wiring) signerConfig(m Member) any {
 func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
 	config.Deployment, config.Key, config.Ops.Listen = shared(networkFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
-	config.Standby = m.Target != numbered(Coordinator, 1)
+	config.Standby, config.Onward.Key = m.Target != numbered(Coordinator, 1), w.keyConfig(onwardKey(m.Target))
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	deliverTo := func(chain protocol.Side, ledger *coordinator.LedgerConfig) {
 		_, maxTxGas := w.GasLimits(chain)
