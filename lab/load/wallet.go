@@ -93,7 +93,11 @@ func (w wallet) calldata(tx transaction) []byte {
 		return vault.PackDepositFast(uint32(protocol.MaxLifetime.Seconds()), w.offer, tx.batch())
 	case first.IsOnward:
 		lastChain := genesis.Route(first.OnwardTo).Deployment().Brindle.ChainID
-		return minter.PackBurnOnward(new(big.Int).SetUint64(lastChain), common.Address{}, tx.batch())
+		batch := tx.batch()
+		if !first.Batched { // Like a plain burn, it has no reference.
+			batch.Groups[0].FirstRef = common.Hash{}
+		}
+		return minter.PackBurnOnward(new(big.Int).SetUint64(lastChain), common.Address{}, batch)
 	case isDeposit && first.Batched:
 		return vault.PackDepositMany(0, tx.batch())
 	case isDeposit:

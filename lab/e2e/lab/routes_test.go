@@ -23,9 +23,6 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Paused {
 		t.Errorf("Brindle has deposits %+v and burns %+v, and paused is %t", r.Deposits, r.Burns, r.Paused)
 	}
-	if r.Onward.Ended < 20 {
-		t.Errorf("the onward transfers are %+v", r.Onward)
-	}
 	if killed := r.Faults[0].Evidence; len(killed) != 1 || killed[0]["target"] != "signer-1" {
 		t.Errorf("killing signer-1 hit %v", killed)
 	}
@@ -33,12 +30,16 @@ func TestOneRouteCarriesOnThroughAForkWhileAnotherCounterfeits(t *testing.T) {
 	var routed struct {
 		Routes map[string]checker.RouteReport
 		Cedar  checker.LedgerReport
+		Onward checker.Onward
 	}
 	var keys map[string]json.RawMessage
 	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &routed))
 	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &keys))
 	if cedar := routed.Routes["cedar"]; !cedar.Broken || !cedar.Paused || cedar.Deposits.Included == 0 || routed.Routes["brindle"].Broken {
 		t.Errorf("the routes are %+v", routed.Routes)
+	}
+	if routed.Onward.Ended < 20 {
+		t.Errorf("the onward transfers are %+v", routed.Onward)
 	}
 	if r.Ashgrove.StateGasPerBlock.Max == 0 || routed.Cedar.StateGasPerBlock.Max == 0 || r.Brindle.StateGasPerBlock.Max != 0 || r.Brindle.BaseFeeWei.Max == 0 {
 		t.Errorf("the blocks are %+v on Ashgrove, %+v on Brindle and %+v on Cedar", r.Ashgrove.BlockUse, r.Brindle.BlockUse, routed.Cedar.BlockUse)
