@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // isSet reports whether a URL or the environment has one of libpq's settings.
@@ -55,7 +58,7 @@ type connector struct {
 
 func (*connector) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
 
-func (c *connector) Connect(ctx context.Context) (_ driver.Conn, failures error) {
+func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	config, err := parse(c.url) // This reads certificates and password files, which may have been replaced.
 	if err != nil {
 		return nil, err
@@ -75,17 +78,66 @@ func (c *connector) Connect(ctx context.Context) (_ driver.Conn, failures error)
 		return nil
 	})
 	hosts := hostsOf(config)
-	for first, turn := c.preferred.Load(), int64(0); turn < int64(len(hosts)); turn++ {
-		ways := hosts[(first+turn)%int64(len(hosts))]
-		config.Host, config.Port, config.TLSConfig, config.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
-		conn, err := stdlib.GetConnector(*config, retire).Connect(ctx)
-		if err == nil {
-			c.preferred.Store(first + turn)
-			return conn, nil
-		}
-		failures = errors.Join(failures, err)
+	return c.race(ctx, len(hosts), func(ctx context.Context, host int) (driver.Conn, error) {
+		own, ways := config.Copy(), hosts[host]
+		own.Host, own.Port, own.TLSConfig, own.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
+		return stdlib.GetConnector(*own, retire).Connect(ctx)
+	})
+}
+
+// headStart is how long the preferred host has to itself, and how long one that has refused is left alone.
+const headStart = 200 * time.Millisecond
+
+// race returns the first connection to any host, or fails once all have. While a dead host is silent, the others are asked again
+// and again, so a standby is found as soon as it has been promoted.
+func (c *connector) race(ctx context.Context, hosts int, connect func(context.Context, int) (driver.Conn, error)) (driver.Conn, error) {
+	type outcome struct {
+		host int
+		conn driver.Conn
+		err  error
 	}
-	return nil, failures
+	racing, stop := context.WithCancel(ctx)
+	defer stop()
+	outcomes, preferred := make(chan outcome), int(c.preferred.Load())%hosts
+	try := func(host int, after time.Duration) {
+		if after > 0 && !service.Sleep(racing, after) {
+			return
+		}
+		conn, err := connect(racing, host)
+		select {
+		case outcomes <- outcome{host, conn, err}:
+		case <-racing.Done():
+			if err == nil {
+				_ = conn.Close() // Another host has won.
+			}
+		}
+	}
+	go try(preferred, 0)
+	othersTurn := time.NewTimer(headStart)
+	defer othersTurn.Stop()
+	for failures, haveBegun := make([]error, hosts), false; ; {
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(append(failures, ctx.Err())...)
+		case <-othersTurn.C:
+			for host := range hosts {
+				if host != preferred {
+					go try(host, 0)
+				}
+			}
+			haveBegun = true
+		case got := <-outcomes:
+			if got.err == nil {
+				c.preferred.Store(int64(got.host))
+				return got.conn, nil
+			} else if failures[got.host] = got.err; !slices.Contains(failures, nil) {
+				return nil, errors.Join(failures...)
+			} else if !haveBegun {
+				othersTurn.Reset(0)
+			}
+			go try(got.host, headStart)
+		}
+	}
 }
 
 // hostsOf returns the ways to reach each host, such as with and without TLS.

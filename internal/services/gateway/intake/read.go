@@ -92,7 +92,7 @@ func (s *Server) getByKey(ctx context.Context, routeName, key string) (payments.
 }
 
 func (s *Server) events(ctx context.Context, input *eventsInput) (payments.Events, error) {
-	events, err := s.DB.Events(ctx, input.After, input.Limit)
+	events, err := s.DB.EventsOf(ctx, callerOf(ctx).Account, input.After, input.Limit)
 	return payments.Events{Events: append([]payments.Event{}, events...)}, err
 }
 

@@ -72,6 +72,7 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed; DROP TABLE gateway_unnoted_refusals;
 			DROP TABLE gateway_routes; DROP TABLE gateway_receipts; DROP TABLE gateway_arrivals; DROP TABLE gateway_holds; DROP TABLE gateway_last_events; DROP TABLE gateway_spending;
 			DROP TABLE gateway_webhooks; DROP TABLE gateway_feeds; ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
+			ALTER TABLE gateway_events DROP COLUMN accounts; DROP TABLE gateway_account_events;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Leases') AS BLOB)`))
 		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)

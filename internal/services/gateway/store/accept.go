@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -57,15 +56,17 @@ type candidate struct {
 	isAnswered bool
 }
 
+func (s *Store) candidateOf(one Submission) *candidate {
+	one.ID, one.HasOwnID = IDIn(one.Account, one.Key), true
+	return &candidate{Submission: one, twin: one.respelled().ID, claim: s.claimOf(one.Payment)}
+}
+
 // isUndescribed reports whether it repeats a payment that has a Seq, and whose progress has yet to be read.
 func (c *candidate) isUndescribed() bool { return c.answer.IsRepeat && c.answer.Payment.ID == "" }
 
 // Accept returns once the payments are on disk. Concurrent calls share a commit. After an error, any of them may have been stored.
 func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
-	own := &call{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
-		one.ID, one.HasOwnID = IDIn(one.Account, one.Key), true
-		return &candidate{Submission: one, twin: one.respelled().ID, claim: s.claimOf(one.Payment)}
-	})}
+	own := &call{done: make(chan error, 1), candidates: mapped(submissions, s.candidateOf)}
 	select {
 	case s.calls <- own:
 	case <-s.background.Done():
@@ -97,25 +98,29 @@ type decision struct {
 	waiting map[ID]bool
 }
 
+func newDecision() *decision {
+	return &decision{arrival: arrival{token: rand.Uint32()}, shown: map[*candidate]int{}, placeOf: map[ID]int{}, waiting: map[ID]bool{}}
+}
+
 // errNeedsLock means that an attempt cannot be made until this process has written with the lock.
 var errNeedsLock = errors.New("it has no receipt that it can build on")
 
 // attempt answers those of some candidates that it can, or changes none of them.
 func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 	copies := mapped(candidates, func(c *candidate) *candidate { return new(*c) })
-	d := decision{arrival: arrival{token: rand.Uint32()}, shown: map[*candidate]int{}, placeOf: map[ID]int{}, waiting: map[ID]bool{}}
+	d := newDecision()
 	var signed *session
 	err := s.transact(ctx, optimistic, func(t *session) (err error) {
 		if d.precedents, err = t.precedents(copies); err != nil {
 			return err
 		}
 		for _, c := range copies {
-			if err := t.decide(c, &d); err != nil {
+			if err := t.decide(c, d); err != nil {
 				return err
 			}
 		}
 		t.beginWriting()
-		t.save(&d)
+		t.save(d)
 		signed = t
 		return t.commit(nil)
 	})
@@ -227,120 +232,6 @@ func (t *session) checkClaim(c *candidate, all claimants) error {
 		}
 	}
 	return nil
-}
-
-// precedents is all that a snapshot has of some candidates' keys, claims and limits.
-type precedents struct {
-	byID       map[ID]newcomer // those that are in the queue have their Seqs
-	stubs      stubs
-	spares     spares
-	refusals   refusals
-	claimants  claimants
-	isHeld     map[int64]bool // the claims of arrivals
-	allowances allowances
-	// ofFirstRoute has the keys that route 0 has yet to give their spares.
-	ofFirstRoute map[int64]bool
-
-	// These are empty unless the route has had a recovery, or was upgraded from schema 2.
-	made, oldKeys foundByTag
-	notes         notesByID
-	texts         lostTexts
-	orphans       lostOrphans
-}
-
-// precedents takes one round trip for new keys that have no rivals.
-func (t *session) precedents(candidates []*candidate) (*precedents, error) {
-	earlier := &precedents{
-		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
-	}
-	var ids, claims []int64
-	for _, c := range candidates {
-		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, mapped(c.claim.contested(c.Queue), claim.short)...)
-		earlier.allowances.of(c.Account, c.Caller)
-	}
-	var withKeys, withClaims []Payment
-	day, first := t.store.day.Load(), t.on(t.store.base)
-	t.queueState()
-	t.queuePayments(&withKeys, "id = ANY($1)", ids)
-	t.queueStubs(earlier.stubs, ids)
-	t.queueSpares(earlier.spares, ids)
-	t.queueRefusals(earlier.refusals, ids)
-	t.queueSpending(day, earlier.allowances)
-	if len(claims) > 0 {
-		t.queuePayments(&withClaims, "claim = ANY($1) AND claim <> 0", claims)
-		t.queueSet(earlier.isHeld, "SELECT claim FROM gateway_holds WHERE claim = ANY($1)", claims)
-	}
-	if t.store.number != 0 {
-		first.queueState()
-	}
-	switch err := t.parseState(schemaVersion); {
-	case isMissing(err), err == nil && (t.receipt.version == 0 || t.hasLost()):
-		return nil, errNeedsLock
-	case err != nil:
-		return nil, err
-	case t.state.Stale != "":
-		return nil, t.state.checkFresh()
-	case dayOf(t.now) != day:
-		t.store.day.Store(dayOf(t.now))
-		t.queueSpending(dayOf(t.now), earlier.allowances)
-	}
-	for _, p := range withKeys {
-		earlier.byID[p.ID] = newcomer{Payment: p}
-	}
-	if t.store.number != 0 {
-		var err error
-		if earlier.ofFirstRoute, err = first.unsparedAmong(ids); err != nil {
-			return nil, err
-		}
-	}
-	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
-}
-
-// addNewcomers makes no query unless a key has a spare and no payment.
-func (t *session) addNewcomers(earlier *precedents, candidates []*candidate) error {
-	isWanted := map[int64]bool{}
-	for _, c := range candidates {
-		for _, id := range [...]ID{c.ID, c.twin} {
-			_, isStored := earlier.byID[id]
-			if own, isSpared := earlier.spares.ofPayment(id); isSpared && !isStored && own.route == t.store.number {
-				isWanted[int64(own.token)] = true
-			}
-		}
-	}
-	pending, err := t.newcomers(slices.Collect(maps.Keys(isWanted)))
-	for _, n := range pending {
-		earlier.byID[n.ID] = n
-	}
-	return err
-}
-
-// addRivals makes no query unless a candidate with a new key has a rival.
-func (t *session) addRivals(earlier *precedents, candidates []*candidate, withClaims []Payment) error {
-	if len(withClaims) == 0 {
-		return nil
-	}
-	isWanted := map[claim]bool{}
-	for _, c := range candidates {
-		if _, isKnown := earlier.byID[c.ID]; !isKnown {
-			for _, contested := range c.claim.contested(c.Queue) {
-				isWanted[contested] = true
-			}
-		}
-	}
-	rivals := slices.DeleteFunc(withClaims, func(p Payment) bool { return !isWanted[t.store.claimOf(p)] })
-	err := t.addDeferrals(rivals)
-	earlier.claimants = t.store.byClaim(rivals)
-	return err
-}
-
-func (t *session) addLost(earlier *precedents, candidates []*candidate) error {
-	var failures [5]error
-	earlier.made, failures[0] = lookalikes(t, candidates...)
-	earlier.oldKeys, failures[1] = t.oldKeysLike(candidates)
-	earlier.notes, failures[2] = notesOf(t, candidates...)
-	earlier.texts, failures[3] = t.lostTexts(candidates)
-	earlier.orphans, failures[4] = lostOrphansLike(t, candidates...)
-	return cmp.Or(failures[:]...)
 }
 
 func isSame(a, b Payment) bool {

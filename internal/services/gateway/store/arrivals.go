@@ -168,12 +168,11 @@ func (t *session) enqueue(p *Payment, own claim) row {
 	if left := &t.state.Unnoted; p.Request.Order != nil {
 		left.First, left.Last = cmp.Or(left.First, p.Seq), p.Seq
 	}
-	t.setSlot(p.Seq, p.firstSlot())
+	if p.Account != "" && t.state.AccountsAfter == nil {
+		t.state.AccountsAfter = new(t.state.LastEvent)
+	}
+	t.setSlot(p.Seq, slot{stage: queued, queue: p.Queue, isRefill: p.IsRefill, amount: p.amount(), account: accountMark(p.Account)})
 	return row{[]int64{p.Seq, short(p.ID[:]), own.short(), shortOfText(p.Request.Reference), p.mark().Created}, encodeRow(paymentFormat, p)}
-}
-
-func (p *Payment) firstSlot() slot {
-	return slot{stage: queued, queue: p.Queue, isRefill: p.IsRefill, amount: p.amount(), account: accountMark(p.Account)}
 }
 
 // entry says how a payment entered the queue.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -135,6 +136,9 @@ func (s *Store) PruneBooks(ctx context.Context, retention time.Duration) error {
 				return false, err
 			} else if len(keys) > 0 {
 				t.exec("DELETE FROM "+old.table+" WHERE "+old.key+" = ANY($1)", keys)
+				if old.table == "gateway_entries" {
+					t.state.PrunedEntry = max(t.state.PrunedEntry, slices.Max(keys))
+				}
 				hasDeleted, t.state.Books.EntriesFrom = true, laterOf(t.state.Books.EntriesFrom, before+clockSlack.Microseconds())
 			}
 		}

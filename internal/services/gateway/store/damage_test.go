@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // withKeys leaves the key "1" pruned, and "2" stored.
@@ -201,4 +202,24 @@ func TestAHiddenEventIsMissed(t *testing.T) {
 	ok(f.db.Writer.Exec("DELETE FROM gateway_events WHERE last = (SELECT min(last) FROM gateway_events)"))
 	f.is(errOf(f.Events(t.Context(), 0, 10)), errCorrupt)
 	f.is(f.tryAccept("new"), ErrStale)
+}
+
+func TestHiddenEntriesAndDeferralsAreMissed(t *testing.T) {
+	statement := func(f *fixture) error {
+		return errOf(f.BatchesAround(f.Context(), transfer.Period{From: time.Now(), To: time.Now()}))
+	}
+	for hide, read := range map[string]func(*fixture) error{
+		"gateway_entries WHERE number = 1": statement, "gateway_entries WHERE number = 2": statement,
+		"gateway_verdicts": func(f *fixture) error { return f.Prune(f.Context(), time.Hour) },
+	} {
+		f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+		f.pay(1, 1)
+		f.pay(2, 2)
+		f.deposits(3, 3)
+		f.judge(Verdict{Seq: 3, Until: time.Now().Add(time.Hour), Reason: payments.Reason{Code: "screening_hold"}})
+		f.is(read(f), nil)
+		ok(f.db.Writer.Exec("DELETE FROM " + hide))
+		f.is(read(f), errCorrupt)
+		f.is(f.Fault(), errCorrupt)
+	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -70,7 +71,8 @@ func (t *session) encodeEntries(b *Batch) []byte {
 
 // enter has statements count a batch. Each change of the batch then rewrites its entries, in the same commit.
 func (t *session) enter(b *Batch, sealed int64) {
-	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4)", b.Number, sealed, t.entryEnd(b), t.encodeEntries(b))
+	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4, $5)", b.Number, sealed, t.entryEnd(b), t.encodeEntries(b), t.state.LastEntry)
+	t.state.LastEntry = b.Number
 }
 
 // entryEnd is endOf by the clock that dates entries: this process's. It must agree with the ledgers' to read them at all, and the
@@ -113,7 +115,7 @@ func (s *Store) BatchesAround(ctx context.Context, period transfer.Period) ([]in
 	return reading(ctx, s, func(t *session) ([]int64, error) {
 		from, to := period.From.Add(-clockSlack).UnixMicro(), period.To.Add(clockSlack).UnixMicro()
 		numbers, err := column[int64](t, "SELECT number FROM gateway_entries WHERE "+isLongLived+" AND (ended = 0 OR ended >= $1)", from)
-		if err != nil {
+		if err = cmp.Or(err, t.checkEntries(from-longLife.Microseconds(), to)); err != nil {
 			return nil, err
 		}
 		const end = "SELECT number FROM (SELECT number FROM gateway_entries WHERE sealed >= $1 AND sealed <= $2 ORDER BY "

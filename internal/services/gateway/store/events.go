@@ -34,16 +34,22 @@ const lastEventOfRoute = "(SELECT max(last) FROM gateway_last_events WHERE route
 type eventRow struct {
 	batch, count int64
 	body         []byte
+	marks        []uint64 // of their accounts, once the route has several
 }
 
 // announce makes an event of each change, at once or when it is witnessed.
 func (t *session) announce(batch int64, changes []change) { t.appendEvents(batch, t.holdEnds(changes)) }
 
-// appendEvents has the commit append an event for each change, all in one row.
+// appendEvents has the commit append an event for each change, all in one row. Their slots must be loaded.
 func (t *session) appendEvents(batch int64, changes []change) {
-	if len(changes) > 0 {
-		t.events = append(t.events, eventRow{batch, int64(len(changes)), encodeRow(changesFormat, &changes)})
+	if len(changes) == 0 {
+		return
 	}
+	one := eventRow{batch: batch, count: int64(len(changes)), body: encodeRow(changesFormat, &changes)}
+	if t.state.AccountsAfter != nil {
+		one.marks = mapped(changes, func(c change) uint64 { return t.slot(c.seq).account })
+	}
+	t.events = append(t.events, one)
 }
 
 // saveEvents has the database draw the numbers, in the last moments of the commit. Routes take turns for those moments, so no event
@@ -62,11 +68,16 @@ func (t *session) saveEvents() {
 	t.lock(eventsLock)
 	t.exec("UPDATE gateway_last_events SET last = greatest((SELECT max("+lastEventOfRoute+") FROM gateway_routes r), last, $1) + $2 WHERE route = $3 AND last = $4",
 		t.earliest(), left, t.store.number, t.state.LastEvent)
+	defer t.indexEvents(t.events, left)
 	for i, one := range t.events {
 		left -= one.count
-		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END
+		var marks []byte
+		if one.marks != nil {
+			marks = encodeRow(marksFormat, &one.marks)
+		}
+		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END, $9
 			FROM (SELECT max(last) AS last FROM gateway_last_events WHERE route = $8) AS own`,
-			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number)
+			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks)
 	}
 	t.events = nil
 }
@@ -80,10 +91,15 @@ type event struct {
 // Events returns the first events of all routes whose numbers are above a number. Accepting, deferring and sealing a payment make none.
 // It returns ErrPruned if some are gone, unless the number is 0. A limit above 1,000 may not be filled.
 func (db *DB) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
-	return across(ctx, db, func(routes []*session) ([]payments.Event, error) { return shownEvents(routes, after, limit) })
+	return across(ctx, db, func(routes []*session) ([]payments.Event, error) {
+		return shownEvents(routes, after, limit, func(t *session, after int64) ([]event, bool, error) {
+			return t.readEvents(after, t.state.LastEvent, limit)
+		})
+	})
 }
 
-func shownEvents(routes []*session, after int64, limit int) ([]payments.Event, error) {
+// shownEvents merges what read gives of each route.
+func shownEvents(routes []*session, after int64, limit int, read func(t *session, after int64) (_ []event, hasMore bool, _ error)) ([]payments.Event, error) {
 	if err := loadStates(routes...); err != nil {
 		return nil, err
 	}
@@ -94,12 +110,12 @@ func shownEvents(routes []*session, after int64, limit int) ([]payments.Event, e
 	byRoute, until := make([][]event, len(routes)), int64(math.MaxInt64)
 	var numbers []int64
 	for i, t := range routes {
-		events, err := t.readEvents(max(after, pruned), limit)
+		events, hasMore, err := read(t, max(after, pruned))
 		if err != nil {
 			return nil, err
 		}
 		byRoute[i], numbers = events, append(numbers, mapped(events, func(e event) int64 { return e.number })...)
-		if len(events) > 0 && events[len(events)-1].number < t.state.LastEvent { // The route has more, which may come before the others' later ones.
+		if len(events) > 0 && hasMore { // Those may come before the others' later ones.
 			until = min(until, events[len(events)-1].number)
 		}
 	}
@@ -148,38 +164,52 @@ func (t *session) showEvents(events []event) ([]payments.Event, error) {
 
 var errEventsMissing = fmt.Errorf("%w: some events are missing", errCorrupt)
 
-// readEvents reads at most mostRows rows, since each may name another batch. The number must not be below the pruned events'.
-func (t *session) readEvents(after int64, limit int) (events []event, err error) {
+// storedEvents is a row of events.
+type storedEvents struct {
+	last, created, batch int64
+	changes              []change
+}
+
+func (s *storedEvents) scan(row scanner, lastColumn any) error {
+	var body []byte
+	if err := row.Scan(&s.last, &s.created, &s.batch, &body, lastColumn); err != nil {
+		return err
+	}
+	return decode(changesFormat, body, &s.changes)
+}
+
+func (s *storedEvents) event(i int) event {
+	return event{s.last - int64(len(s.changes)-1-i), s.created, s.batch, s.changes[i]}
+}
+
+// readEvents returns the first events after a number that is not below the pruned ones', and up to the last of some row.
+// It reads at most mostRows rows, since each may name another batch.
+func (t *session) readEvents(after, until int64, limit int) (events []event, hasMore bool, err error) {
 	const mostRows = 1_000
-	var read int
-	for atOnce := 4; err == nil && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
+	for atOnce, read := 4, 0; err == nil && len(events) < limit && after < until && read < mostRows; atOnce *= 2 {
 		from := after
 		err = t.each(func(rows scanner) error {
-			var e event
-			var last, previous int64
-			var body []byte
-			if err := rows.Scan(&last, &e.created, &e.batch, &body, &previous); err != nil || len(events) == limit {
+			var stored storedEvents
+			var previous int64
+			if read++; len(events) == limit {
+				return nil
+			} else if err := stored.scan(rows, &previous); err != nil {
 				return err
 			} else if previous > after {
 				return errEventsMissing
 			}
-			var changes []change
-			err := decode(changesFormat, body, &changes)
-			for i := range changes {
-				if e.number, e.change = last-int64(len(changes)-1-i), changes[i]; e.number > after && len(events) < limit {
+			for i := 0; i < len(stored.changes) && len(events) < limit; i++ {
+				if e := stored.event(i); e.number > after {
 					events, after = append(events, e), e.number
 				}
 			}
-			if read++; read == mostRows {
-				limit = len(events)
-			}
-			return err
-		}, "SELECT last, created, batch, body, previous FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", after, atOnce)
+			return nil
+		}, "SELECT last, created, batch, body, previous FROM gateway_events WHERE last > $1 AND last <= $2 ORDER BY last LIMIT $3", after, until, atOnce)
 		if err == nil && after == from {
 			err = errEventsMissing
 		}
 	}
-	return events, err
+	return events, after < t.state.LastEvent, err
 }
 
 // refs returns the Ref that each event's payment had in the event's batch.

@@ -29,7 +29,9 @@ func TestEventsAndPaymentsOfManyBatchesTakeFewRoundTrips(t *testing.T) {
 		f.is(f.read(f.Context(), func(t *session) error {
 			count := &counted{transaction: t.transaction}
 			t.transaction = count
-			events, described := ok(shownEvents([]*session{t}, 0, 8_192)), ok(t.describe(stored))
+			events, described := ok(shownEvents([]*session{t}, 0, 8_192, func(t *session, after int64) ([]event, bool, error) {
+				return t.readEvents(after, t.state.LastEvent, 8_192)
+			})), ok(t.describe(stored))
 			f.equal(mapped(events, func(e payments.Event) payments.Payment { return e.Payment }), described)
 			if count.trips > 12 {
 				f.Errorf("they took %d round trips", count.trips)

@@ -52,7 +52,7 @@ func (f *fixture) backUp() (restore func()) {
 	f.onEachTable("CREATE TABLE old_%[1]s AS SELECT * FROM %[1]s")
 	return func() {
 		if f.db.IsPostgres {
-			ok(f.db.Writer.Exec("ALTER TABLE gateway_origin REPLICA IDENTITY FULL")) // It is published, and has no key.
+			f.onEachTable("ALTER TABLE %[1]s REPLICA IDENTITY FULL") // They are published, and gateway_origin has no key.
 		}
 		if f.onEachTable("DELETE FROM %[1]s; INSERT INTO %[1]s SELECT * FROM old_%[1]s"); f.db.IsPostgres {
 			ok(f.db.Writer.Exec(setOrigin))

@@ -16,9 +16,6 @@ import (
 // faultLasts is how long a failure counts. A full disk can take a lease's small writes between the failures of larger ones.
 const faultLasts = 3 * time.Second
 
-var errNoStandby = errors.New("every commit waits for a synchronous standby, and none is connected; start it, " +
-	"or run ALTER SYSTEM RESET synchronous_standby_names and SELECT pg_reload_conf()")
-
 type fault struct {
 	err error
 	at  time.Time
@@ -32,29 +29,24 @@ func (s *Store) noteFault(err error) error {
 	return err
 }
 
-// Check returns why the database has just failed to store payments or to give them back, or still takes no write.
-// A replica calls it several times a second, which also renews its receipt.
-func (s *Store) Check(ctx context.Context) (err error) {
-	switch last := s.fault.Load(); {
-	case last != nil && time.Since(last.at) <= faultLasts:
-		err = last.err
-	case last != nil || s.needsReceipt():
-		if err = s.catchUp(ctx); err == nil {
-			s.fault.CompareAndSwap(last, nil)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("the database fails: %w", err)
+// Fault returns why the database has just failed to store payments or to give them back. It makes no query, so it knows of a
+// failure before the caller who met that does.
+func (s *Store) Fault() error {
+	if last := s.fault.Load(); last != nil {
+		return fmt.Errorf("the database fails: %w", last.err)
 	}
 	return nil
 }
 
-func (t *session) checkStandby() error {
-	isAlone, err := column[bool](t, "SELECT current_setting('synchronous_standby_names') <> '' AND NOT EXISTS (SELECT FROM pg_stat_replication)")
-	if cmp.Or(isAlone...) {
-		return errNoStandby
+// Check is Fault, but first finds out whether a failure has passed. A replica calls it several times a second, which also renews its receipt.
+func (s *Store) Check(ctx context.Context) error {
+	if last := s.fault.Load(); last == nil && s.needsReceipt() || last != nil && time.Since(last.at) > faultLasts {
+		if err := s.catchUp(ctx); err != nil {
+			return fmt.Errorf("the database fails: %w", err)
+		}
+		s.fault.CompareAndSwap(last, nil)
 	}
-	return err
+	return s.Fault()
 }
 
 // Inspection is what Inspect finds.

@@ -59,12 +59,16 @@ type stub struct {
 	hasOwnID     bool
 	end          stage
 	created      int64
+	account      uint64 // its accountMark
 }
 
 func stubFormat(c *coder, s *stub) {
 	c.array(s.key[:])
 	c.array(s.request[:])
-	c.flag(&s.hasOwnID)
+	hasAccount := s.account != 0
+	if c.flag(&s.hasOwnID, &hasAccount); hasAccount {
+		number(c, &s.account)
+	}
 	number(c, &s.end)
 	number(c, &s.created)
 }
@@ -72,6 +76,14 @@ func stubFormat(c *coder, s *stub) {
 func (p Payment) requestHash() half {
 	p.HasOwnID = true
 	return p.ShownID().secondHalf()
+}
+
+// forgotten is the ErrForgotten of a stub.
+type forgotten stub
+
+func (f forgotten) Unwrap() error { return ErrForgotten }
+func (f forgotten) Error() string {
+	return fmt.Sprintf("%v, and its status was %s", ErrForgotten, statuses[f.end])
 }
 
 // stubs are by the indexed part of their IDs.
@@ -115,7 +127,7 @@ func (t *session) keepKeys(seqs []int64) error {
 		if order := p.Request.Order; order != nil {
 			t.state.PrunedDeadline = max(t.state.PrunedDeadline, order.ValidBefore)
 		}
-		kept := stub{p.ID.secondHalf(), p.requestHash(), p.HasOwnID, t.slot(p.Seq).stage, p.Created.UnixMicro()}
+		kept := stub{p.ID.secondHalf(), p.requestHash(), p.HasOwnID, t.slot(p.Seq).stage, p.Created.UnixMicro(), accountMark(p.Account)}
 		if id := short(p.ID[:]); isTaken[id] { // One statement cannot write a row twice.
 			clashing = append(clashing, row{[]int64{id}, encode(stubFormat, &kept)})
 		} else {
@@ -139,7 +151,7 @@ func (t *session) getUnqueued(id ID) (Payment, payments.Payment, error) {
 	if err := cmp.Or(t.flush(), t.state.checkFresh()); err != nil {
 		return fail(err)
 	} else if kept, isKept := kept.of(id); isKept {
-		return fail(fmt.Errorf("%w, and its status was %s", ErrForgotten, statuses[kept.end]))
+		return fail(forgotten(kept))
 	}
 	pending, err := t.newcomers(mapped(spared[short(id[:])].all, func(s spare) int64 { return int64(s.token) }))
 	at := slices.IndexFunc(pending, func(n newcomer) bool { return n.isNamed(id) })

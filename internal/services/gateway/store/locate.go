@@ -11,16 +11,13 @@ import (
 
 // Find returns an account's payment on any route, by its ID. It returns ErrStale while a route that has it, or may have lost it, needs a recovery.
 func (db *DB) Find(ctx context.Context, account string, id ID) (payments.Payment, error) {
-	found, err := db.locate(ctx, []ID{id}, func(t *session) (payments.Payment, error) {
-		if found, err := t.show(id); !errors.Is(err, ErrForgotten) || account == "" {
-			return found, err
+	return db.locate(ctx, []ID{id}, func(t *session) (payments.Payment, error) {
+		found, err := t.show(id)
+		if kept, isKept := errors.AsType[forgotten](err); isKept && kept.account != accountMark(account) || err == nil && found.Account != account {
+			return payments.Payment{}, ErrNotFound
 		}
-		return payments.Payment{}, ErrNotFound // A stub does not say whose it is.
+		return found, err
 	})
-	if err == nil && found.Account != account {
-		return payments.Payment{}, ErrNotFound
-	}
-	return found, err
 }
 
 // FindByKey is Find for an idempotency key. It returns ErrLost for a key that a recovery has read from a ledger, until its request is repeated.

@@ -29,7 +29,7 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 		return t.prune(min(t.longerAgoThan(retention), checkedAt-retention.Microseconds()))
 	})
 	if err == nil {
-		err = s.copySpares(ctx)
+		err = cmp.Or(s.copySpares(ctx), s.read(ctx, (*session).checkDeferrals))
 	}
 	if err != nil || s.db.IsPostgres {
 		return err
@@ -85,6 +85,7 @@ func (t *session) pruneEvents(before int64) (bool, error) {
 	}
 	t.state.PrunedEvent = max(t.state.PrunedEvent, old[len(old)-1])
 	t.exec("DELETE FROM gateway_events WHERE last = ANY($1)", old)
+	t.exec("DELETE FROM gateway_account_events WHERE last = ANY($1)", old)
 	return true, nil
 }
 

@@ -94,7 +94,7 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
-	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, spendingMigration, feedsMigration,
+	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, entryChainMigration, spendingMigration, feedsMigration,
 		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration),
 }
 

@@ -43,6 +43,11 @@ type state struct {
 	Queues               [len(Queues)]tally `json:"Routes"`
 	Refills              protocol.Amount    `json:",omitzero"`
 
+	// AccountsAfter is the last event before the first payment of an account that has a name, or nil if there has been none.
+	AccountsAfter *int64 `json:",omitempty"`
+	// LastEntry is the last batch that has had entries, and PrunedEntry the highest whose entries have been deleted.
+	LastEntry, PrunedEntry int64 `json:",omitzero"`
+
 	Unwitnessed unwitnessed `json:",omitzero"`
 	Unnoted     unnoted     `json:",omitzero"`
 	HasNotes    bool        `json:",omitzero"` // whether gateway_notes has rows

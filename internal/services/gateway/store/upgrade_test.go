@@ -119,6 +119,8 @@ func (f *fixture) downgrade(schema int, fields map[string]any, more func(*sessio
 		t.exec("UPDATE gateway_state SET body = $1", ok(json.Marshal(old)))
 		t.exec("ALTER TABLE gateway_state DROP COLUMN arrivals")
 		t.exec("ALTER TABLE gateway_events DROP COLUMN previous")
+		t.exec("ALTER TABLE gateway_events DROP COLUMN accounts")
+		t.exec("ALTER TABLE gateway_entries DROP COLUMN previous")
 		more(t)
 		return nil
 	}), nil)
