@@ -25,6 +25,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -135,7 +136,7 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 // newRouteReplica adds a route to a replica, which takes no requests until serve.
 func newRouteReplica(t testing.TB, world *audittest.World, config Config, route protocol.Route, routes *routeSet) *replica {
 	store, err := index.Open(t.Context(), config.indexLocation(route), route)
-	world.Must(err)
+	must.NoError(t, err)
 	t.Cleanup(store.Close)
 
 	r := &replica{World: world, t: t, nodes: [2]*node{{Node: world.Ashgrove}, {Node: world.Brindle}}}
@@ -155,6 +156,12 @@ func newRouteReplica(t testing.TB, world *audittest.World, config Config, route 
 	r.mount(prometheus.NewRegistry())
 	r.announce()
 	return r
+}
+
+// Must also works where the World has only its ledgers.
+func (r *replica) Must(err error) {
+	r.t.Helper()
+	must.NoError(r.t, err)
 }
 
 func (r *replica) serve() {

@@ -42,7 +42,7 @@ func afterALoss(t *testing.T, empty bool, test func(*replica), before ...func(*r
 		r.index()
 		return r
 	}
-	r := &replica{World: newWorld(t)}
+	r := &replica{World: newWorld(t), t: t}
 	name, _, _ := strings.Cut(location[strings.Index(location, "@/")+2:], "?")
 	admin, err := sql.Open("pgx", strings.Replace(location, name, "postgres", 1))
 	r.Must(err)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // receiver does as docs/api.md and docs/webhooks.md say.
@@ -126,8 +128,12 @@ func (r *receiver) take(event Event) {
 	switch _, isHeld := r.void[event.ID]; {
 	case event.Hashes != nil:
 		for _, e := range r.held {
-			if e.Ledger == event.Ledger && event.Block <= e.Block && e.Block <= *event.Through {
-				if lane := e.Transfer.ID[strings.Index(e.Transfer.ID, "/")+1] - '0'; e.Type == string(index.BecameFinal) && e.Block > event.FinalBlocks[lane] {
+			if cmp.Or(e.Route, event.Route) == cmp.Or(event.Route, e.Route) && e.Ledger == event.Ledger && event.Block <= e.Block && e.Block <= *event.Through {
+				id, _ := transfer.ParseID(e.Transfer.ID)
+				if e.Transfer.Offer != nil {
+					id.Lane = e.Transfer.Offer.Lane
+				}
+				if lane := id.Lane; strings.HasSuffix(e.Type, "final") && e.Block > event.FinalBlocks[lane] {
 					continue
 				}
 				mustStand := r.keepsAll || (e.Type == string(index.BecameFinal) && !r.mayLoseFinal)
