@@ -1,6 +1,7 @@
 package client
 
 import (
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
@@ -24,6 +25,12 @@ var (
 
 	// ErrTooLarge means that the nodes take no transaction as large as a batch. Send its orders in smaller ones.
 	ErrTooLarge = reading.ErrTooLarge
+
+	// ErrRetired comes with the refusal of a deposit on a route that takes no more.
+	ErrRetired = sending.ErrRetired
+
+	// ErrMissingFeature comes with the refusal of an order that the route's contracts are too old for.
+	ErrMissingFeature = bridge.ErrMissingFeature
 
 	// ErrMoved means that the deployment file is out of date.
 	ErrMoved = reading.ErrMoved
@@ -61,3 +68,6 @@ var (
 
 // OrderError comes with the refusal of a batch over one of its orders. The others may be sent without it.
 type OrderError = sending.OrderError
+
+// RowPaidError comes with the refusal of a payroll's row that another account has paid.
+type RowPaidError = sending.RowPaidError

@@ -13,6 +13,9 @@ import (
 // Quote gives the conditions that a new transfer would meet.
 type Quote = reading.Quote
 
+// FastQuote is what a fast deposit would cost, and how deposits like it have fared.
+type FastQuote = reading.FastQuote
+
 // Quote is QuoteOrder for a caller that knows only the amount.
 func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (Quote, error) {
 	return c.engine.Quote(ctx, direction, amount)
@@ -47,6 +50,9 @@ type Review = sending.Review
 // Verdict says why an order cannot be paid. It is zero if it can.
 type Verdict = sending.Verdict
 
+// RowPayer is who has paid a payroll's row, and in which block of its source.
+type RowPayer = sending.RowPayer
+
 // Obstacle is the kind of thing that keeps an order from being paid.
 type Obstacle = sending.Obstacle
 
@@ -57,6 +63,10 @@ const (
 	InvalidReference = sending.InvalidReference
 	ReferenceUsed    = sending.ReferenceUsed
 	WindingDown      = sending.WindingDown
+	Retired          = sending.Retired
+	Unsupported      = sending.Unsupported // The route's contracts lack a feature that the order needs.
+	CannotGoOn       = sending.CannotGoOn  // The route that an onward transfer names would not take it.
+	RowPaid          = sending.RowPaid
 )
 
 // Review judges each of one or more orders by itself, and sends nothing. They must have one direction. It takes about 20 requests

@@ -33,6 +33,12 @@ func NumberedBurn(to common.Address, amount protocol.Amount, series string, numb
 	return sending.NumberedBurn(to, amount, series, number)
 }
 
+// The fee that a fast deposit offers, in ten-thousandths of its amount. A higher one is refused.
+const (
+	DefaultFillFeeBps = sending.DefaultFillFeeBps
+	MaxFillFeeBps     = sending.MaxFillFeeBps
+)
+
 // Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
 type Sent = sending.Sent
 
@@ -53,6 +59,9 @@ func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
 
 // MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
 const MaxBatch = sending.MaxBatch
+
+// MaxRows is the most rows of a payroll in one batch.
+const MaxRows = sending.MaxRows
 
 // SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
 // none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.

@@ -13,6 +13,16 @@ import (
 // Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
 type Authorization = sending.Authorization
 
+// Form says which EIP-712 type a sender has signed. Authorize chooses it.
+type Form = sending.Form
+
+// The forms.
+const (
+	Plain  = sending.Plain  // Deposit or Burn, which has no fee, offer, last ledger or submitter
+	Full   = sending.Full   // DepositOrder or BurnOrder
+	Packed = sending.Packed // a BurnOrder that a key has signed with a number of its window, and with zero as the owner
+)
+
 // Authorize checks an order against both ledgers and signs it, for Submit within validFor. It sends nothing.
 // However often an order is signed, it is paid once. If it has been paid already, Authorize signs nothing, and
 // Submit of its result returns the transaction that paid.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/chain/bridge ./internal/services/signer ./internal/services/coordinator ./internal/services/monitor ./internal/services/api/index ./internal/tools/audit ./client -count 1 -run '^Test.*(HugeBlock.*|LargeBlocksAreReadInPages|ABacklogDrainsInBoundedMemory)$'
+Test: go test ./internal/chain/bridge ./internal/services/signer ./internal/services/coordinator ./internal/services/monitor ./internal/services/api/index ./internal/tools/audit ./internal/engine/following -count 1 -run '^Test.*(HugeBlock.*|LargeBlocksAreReadInPages|ABacklogDrainsInBoundedMemory)$'
 
 # One block of 72,000 small deposits stopped all deposits for good
 

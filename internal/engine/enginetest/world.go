@@ -60,8 +60,8 @@ func EachLogHidden(node *evmtest.Node, check func(hidden string)) {
 	node.Hide = nil
 }
 
-// anyAge lets a client read a world, whose ledgers have a clock of their own.
-const anyAge = 100 * 365 * 24 * time.Hour
+// AnyAge lets a client read a world, whose ledgers have a clock of their own.
+const AnyAge = 100 * 365 * 24 * time.Hour
 
 var (
 	FirstDeposit = transfer.ID{Direction: protocol.Deposits, Number: 1}
@@ -70,7 +70,7 @@ var (
 
 func LedgerOf(end protocol.End, side protocol.Side, nodes *ethrpc.Quorum) *reading.Ledger {
 	return &reading.Ledger{
-		Bridge: bridge.Bridge{RPC: nodes, End: end}, Title: side.Title(), Side: side, MaxHeadAge: anyAge, MaxFeeGwei: reading.DefaultMaxFeeGwei,
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, Title: side.Title(), Side: side, MaxHeadAge: AnyAge, MaxFeeGwei: reading.DefaultMaxFeeGwei,
 		Nodes: nodes, Watched: func() *ethrpc.Quorum { return nodes },
 	}
 }

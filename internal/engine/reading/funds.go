@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
@@ -14,7 +15,8 @@ import (
 type Funds struct {
 	Balance protocol.Amount
 	Allowed map[common.Address]protocol.Amount // for each of the ledger's spenders
-	HasCode bool
+	// HasCode is also true of an EIP-7702 account, and IsContract is not.
+	HasCode, IsContract bool
 	// IsBlacklisted is read only of an issuer's token on Brindle.
 	IsBlacklisted bool
 	// Domain is the token's EIP-712 domain, or nil if a signature cannot move the token (EIP-3009).
@@ -84,6 +86,7 @@ func (v *View) aboutFunds(owners []common.Address, keep func(common.Address, Fun
 			}
 			f := v.HolderOf(own[1:], v.Spenders())
 			f.HasCode, f.Domain = AmountOf(own[0]) > 0, answers[1]
+			f.IsContract = f.HasCode && int(AmountOf(own[0])) != len(types.DelegationPrefix)+common.AddressLength
 			keep(owner, f)
 		}
 		return nil

@@ -114,7 +114,7 @@ func (v *View) aboutClaims(record common.Address, group []*Claim) Inquiry {
 	for i, one := range group {
 		refs[i] = one.Hash
 	}
-	questions := []bridge.Question{{To: record, Input: bridge.References.PackLookUp(owner, refs), Size: 64 + 64*len(refs)}}
+	questions := []bridge.Question{aboutRefs(record, owner, refs)}
 	if v.Version1 != (common.Address{}) && slices.ContainsFunc(group, (*Claim).IsText) {
 		questions = append(questions, bridge.Word(record, bridge.References.PackOldBatches(owner)))
 	}
@@ -269,3 +269,7 @@ func (v *View) LookUpPaidFirst(ctx context.Context, asked []Claim) ([]Claim, err
 
 // MaxStepBack is how many blocks before its newest a ledger may be read at. Most nodes keep the state of 128.
 const MaxStepBack = 64
+
+func aboutRefs(record, owner common.Address, refs [][32]byte) bridge.Question {
+	return bridge.Question{To: record, Input: bridge.References.PackLookUp(owner, refs), Size: 64 + 64*len(refs)}
+}

@@ -22,7 +22,7 @@ type Quote struct {
 	FinalityTag protocol.FinalityTag `json:"finality_tag,omitempty"`
 	// Paused means that either contract is paused.
 	Paused bool `json:"paused"`
-	// Closed means that the bridge takes no such transfers: it has not opened yet, or this is a deposit in a wind-down.
+	// Closed means that the bridge takes no such transfers: it has not opened yet, or this is a deposit in a wind-down or on a retired route.
 	Closed      bool `json:"closed"`
 	WindingDown bool `json:"winding_down"`
 	// PaidOut is what a burn would really pay, once a loss has been shared.
@@ -39,6 +39,24 @@ type Quote struct {
 	Maximum protocol.Amount `json:"maximum"`
 	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas
 
+	// Fast is set for a fast deposit.
+	Fast *FastQuote `json:"fast,omitempty"`
+
 	// AsOf names the blocks of which this is true.
 	AsOf transfer.AsOf `json:"as_of"`
+}
+
+// FastQuote is what a fast deposit would cost, and how deposits like it have fared.
+type FastQuote struct {
+	FeeBps uint16 `json:"fee_bps"`
+	// A filler keeps the Fee, and pays the recipient what is Received. If nobody fills, the recipient gets both.
+	Fee      protocol.Amount `json:"fee"`
+	Received protocol.Amount `json:"received"`
+	// Offered counts the latest deposits, up to ten, that had a similar size and no higher fee. Filled counts those that a filler paid.
+	Offered int `json:"lately_offered"`
+	Filled  int `json:"lately_filled"`
+	// WaitSeconds is the expected wait from the deposit's block: that of those fills if most were filled, and otherwise UnfilledSeconds,
+	// which the confirmations and the caps take.
+	WaitSeconds     uint64 `json:"wait_s"`
+	UnfilledSeconds uint64 `json:"unfilled_wait_s"`
 }

@@ -99,12 +99,23 @@ type Payment struct {
 	Spelling string `json:"spelling,omitempty"`
 	// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
 	Instant bool `json:"instant,omitempty"`
+	// Route is set if it was paid on another route than the one that was asked.
+	Route string `json:"route,omitempty"`
+	// LastChain is the chain ID of an onward transfer's last ledger.
+	LastChain uint64 `json:"last_chain_id,omitempty"`
+	// Fast means that it was offered to fillers. FillFeeBps is their fee, which is read only for a payroll's rows.
+	Fast       bool   `json:"fast,omitempty"`
+	FillFeeBps uint16 `json:"fill_fee_bps,omitempty"`
 	// OtherBridge is as in Sent.
 	OtherBridge common.Address `json:"other_bridge,omitzero"`
 }
 
 func (u Use) String() string {
 	switch p := u.Payment; {
+	case p != nil && p.Route != "":
+		return fmt.Sprintf("%s has already paid %s to %s on the route %s, in transaction %s", u.Reference, p.Amount, p.To, p.Route, p.Tx)
+	case p != nil && p.LastChain != 0:
+		return fmt.Sprintf("%s has already paid %s to %s on chain %d, in transaction %s", u.Reference, p.Amount, p.To, p.LastChain, p.Tx)
 	case p != nil && p.Spelling != "":
 		return fmt.Sprintf("%s, spelled %+q, has already paid %s to %s, in transaction %s", u.Reference, p.Spelling, p.Amount, p.To, p.Tx)
 	case p != nil && p.Instant:
@@ -125,7 +136,8 @@ type Uses struct {
 }
 
 // LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly.
+// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly,
+// and any text is if another route has paid it.
 func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	if err := ValidateReferences(direction, references); err != nil {
 		return Uses{}, err
@@ -138,6 +150,9 @@ func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from 
 		}
 		if err == nil && direction == protocol.Deposits {
 			err = both[protocol.Brindle].addInstant(ctx, found)
+		}
+		if err == nil {
+			err = c.AddElsewhere(ctx, source, found)
 		}
 		if err == nil && !AreFinal(found) {
 			err = source.Behind
@@ -200,5 +215,5 @@ func (c Claim) PaidRef() common.Hash {
 
 // Is reports whether there is a payment, of an amount to a recipient, that can be followed on this bridge under its own reference.
 func (p *Payment) Is(to common.Address, amount protocol.Amount, isInstant bool) bool {
-	return p != nil && *p == Payment{To: to, Amount: amount, Instant: isInstant, Tx: p.Tx, Block: p.Block}
+	return p != nil && p.To == to && p.Amount == amount && p.Instant == isInstant && p.Spelling+p.Route == "" && p.OtherBridge == common.Address{}
 }

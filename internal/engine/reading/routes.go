@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,7 +21,7 @@ func (c Config) Route() protocol.Route {
 		return protocol.OnlyRoute(c.Deployment)
 	}
 	route.Deployment = c.Deployment
-	return withLabels(route)
+	return route
 }
 
 // network returns all routes, with the Deployment in its place.
@@ -35,19 +34,9 @@ func (c Config) network() (network protocol.Network) {
 		if route.Name == own.Name {
 			route = own
 		}
-		network = append(network, withLabels(route))
+		network = append(network, route)
 	}
 	return network
-}
-
-// withLabels has a ledger without a label shown by its name in the network.
-func withLabels(route protocol.Route) protocol.Route {
-	for side, end := range []*protocol.End{&route.Ashgrove, &route.Brindle} {
-		if name := route.Ledger(protocol.Side(side)); name != protocol.Side(side).String() {
-			end.Name = cmp.Or(end.Name, name)
-		}
-	}
-	return route
 }
 
 // On returns the Config with another route in use. No name means the first. It fails if there are no nodes for that route.

@@ -183,6 +183,9 @@ func eachUse(contracts bridge.Bridge, log *types.Log, note func(used OwnRef, use
 	run, err := contracts.ParseQueued(log)
 	for i, n := range run.Notes {
 		payment := &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount, Tx: log.TxHash, Block: log.BlockNumber}
+		if payment.Fast = run.Entries[i].Kind == protocol.FastDeposit; run.Entries[i].Kind == protocol.OnwardBurn {
+			payment.LastChain = run.Entries[i].LastChain()
+		}
 		note(OwnRef{n.Owner, n.Ref}, n.UsedBefore, payment, EntryID{run.Lane, run.First() + uint64(i)})
 	}
 	return err
@@ -212,4 +215,36 @@ func (c *Reader) TextsPaidIn(ctx context.Context, direction protocol.Direction, 
 		}
 		return paid, err
 	})
+}
+
+// AddFillFees sets FillFeeBps in the fast payments of some claims. It takes a request for each chunk that has any.
+func (v *View) AddFillFees(ctx context.Context, claims []Claim) error {
+	type spot struct {
+		lane         int
+		chunk, block uint64
+	}
+	read := map[spot][]bridge.Run{}
+	for i, one := range claims {
+		if one.Payment == nil || !one.Payment.Fast || one.Payment.Route != "" {
+			continue
+		}
+		at := spot{one.Entry.Lane, protocol.ChunkOf(one.Entry.Number), one.Payment.Block}
+		if read[at] == nil {
+			logs, err := v.RPC.Logs(ctx, Between(v.ChunkFilter(bridge.QueueTopics, at.lane, at.chunk), at.block, at.block))
+			if err == nil {
+				read[at], err = v.ParseRuns(logs)
+			}
+			if err != nil {
+				return v.Named(err)
+			}
+		}
+		n := slices.IndexFunc(read[at], func(run bridge.Run) bool { return run.Has(one.Entry.Number) })
+		if n < 0 {
+			return fmt.Errorf("%s was paid in block %d: %w", one.Reference, at.block, ErrNoLog)
+		}
+		paid, run := *one.Payment, read[at][n] // Other callers share the Payment.
+		paid.FillFeeBps = run.Notes[one.Entry.Number-run.First()].Offer.FeeBps
+		claims[i].Payment = &paid
+	}
+	return nil
 }

@@ -32,14 +32,15 @@ type View struct {
 	// good only for sending.
 	IsAlone bool
 
-	states  Memo[struct{}, LedgerState]
-	rules   Memo[struct{}, protocol.Confirmations]
-	funds   Memo[common.Address, Funds]
-	Pages   Memo[page, logged]
-	links   Memo[common.Address, ChainEnd]
-	Tallies Memo[EntryID, bridge.Tally] // of the outbox
-	others  Memo[*Ledger, *View]
-	headers Memo[uint64, ethrpc.Header]
+	states   Memo[struct{}, LedgerState]
+	rules    Memo[struct{}, protocol.Confirmations]
+	funds    Memo[common.Address, Funds]
+	Pages    Memo[page, logged]
+	links    Memo[common.Address, ChainEnd]
+	Tallies  Memo[EntryID, bridge.Tally] // of the outbox
+	features Memo[struct{}, bridge.Features]
+	others   Memo[*Ledger, *View]
+	headers  Memo[uint64, ethrpc.Header]
 	// Receipts has a *receipt by its transaction. One can take megabytes, so a read that a reorg interrupts keeps them for its next view.
 	Receipts *sync.Map
 }

@@ -11,31 +11,23 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
-var (
-	depositType = crypto.Keccak256([]byte(
-		"Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 validBefore,bytes32 batches)"))
-	burnType = crypto.Keccak256([]byte(
-		"Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore,bytes32 batches)"))
-	receiveType = crypto.Keccak256([]byte(
-		"ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"))
-)
-
 // stateLife is how long a block's state is counted on. Most nodes keep 128 states, and many batches of version 1 are slow to read.
 const stateLife = 10 * time.Second
 
-// Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
+// Authorization is an order signed by its sender. Anyone may submit it and pay its gas, unless it names a Submitter. Nobody can alter it.
 type Authorization struct {
 	Order
+	Form Form `json:"form,omitempty"`
+	// LastChain is the chain ID of the ledger that Onward names, and FillBy the last time at which a fast deposit is filled, in Unix seconds.
+	LastChain   uint64         `json:"last_chain_id,omitempty"`
+	FillBy      uint64         `json:"fill_by,omitempty"`
 	From        common.Address `json:"from"`
 	ValidBefore uint64         `json:"valid_before"` // Unix seconds
 	// Bridge is the Vault or the Minter that it is signed for. A move of the bridge makes it void.
@@ -52,24 +44,31 @@ type Authorization struct {
 // However often an order is signed, it is paid once. If it has been paid already, Authorize signs nothing, and
 // Submit of its result returns the transaction that paid.
 func (c *Client) Authorize(ctx context.Context, key reading.Key, order Order, validFor time.Duration) (Authorization, error) {
-	if err := order.validate(c.Deployment); err != nil {
+	if err := order.validateIn(c.Network, c.Route); err != nil {
 		return Authorization{}, err
+	} else if order.IsRow {
+		return Authorization{}, errSignedRow
 	}
-	p, account := &payment{from: key.Address(), orders: []Order{order}}, accountOf(key)
+	p, account := &payment{from: key.Address(), orders: []Order{order.asSent()}}, accountOf(key)
+	a := c.unsigned(p)
 	at, err := c.findUnpaid(ctx, p)
 	if err != nil {
 		return Authorization{}, err
 	} else if at == nil {
-		return Authorization{Order: order, From: account.Account}, nil
+		return a, nil
 	}
 
 	state, _ := at.State(ctx) // findUnpaid has read it.
-	a := newAuthorization(p, at.Head, state, validFor)
-	a.Batches = marked(state, a.Batches)
+	if a = a.validAt(at, state, p, validFor); a.Form == Full && account.isKey() && account.SignDigest == nil && a.suitsPacking() {
+		a.Form = Packed
+	}
 	if err = c.preflight(ctx, at, p); err == nil {
+		err = a.checkForm(ctx, at)
+	}
+	if err == nil {
 		_, err = c.checkOwnAddress(ctx, at, account, a.From, order)
 	}
-	if spender := at.Spender(state); err == nil && spender != (common.Address{}) {
+	if spender := a.spender(at, state); err == nil && spender != (common.Address{}) {
 		a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, spender, account, a)
 	}
 	if err != nil {
@@ -108,27 +107,57 @@ func (c *Client) findUnpaid(ctx context.Context, p *payment) (*reading.View, err
 func (c *Client) tokenSignatureIfNeeded(ctx context.Context, at *reading.View, spender common.Address, account SmartAccount, a Authorization) ([]byte, error) {
 	held, err := at.FundsOf(ctx, a.From)
 	switch isBurn := a.Direction == protocol.Payouts; {
-	case err != nil || (isBurn || held.PrefersAllowance()) && held.Allowed[spender] >= a.Amount:
+	case err != nil || (isBurn || held.PrefersAllowance()) && held.Allowed[spender] >= a.taken():
 		return nil, err
 	case isBurn:
-		return nil, refuseAt(at, "%s must first approve the mint, %s, for %s; or send the burn from that account, which approves it", a.From, spender, a.Amount)
+		return nil, refuseAt(at, "%s must first approve the mint, %s, for %s; or send the burn from that account, which approves it", a.From, spender, a.taken())
 	case held.Domain == nil:
 		return nil, refuseAt(at, "this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
-			"or send the deposit from that account, which approves it", a.From, spender, a.Amount)
+			"or send the deposit from that account, which approves it", a.From, spender, a.taken())
 	}
 	return c.signForToken(held.Domain, account, a)
 }
 
 // Submit is Send for an order that somebody else has signed. The payer pays for gas and any fee.
 func (c *Client) Submit(ctx context.Context, payer reading.Key, a Authorization) (Sent, error) {
-	if err := a.validate(c.Deployment); err != nil {
+	if err := a.validateIn(c.Network, c.Route); err != nil {
 		return Sent{}, err
 	}
 	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}, isSigned: true}, func(at *reading.View, state reading.LedgerState) (step, error) {
+		if a.Form == Packed {
+			return (&submission{client: c, payer: payer, orders: []*submitted{c.newSubmitted(a, false)}}).alone(ctx, at)
+		}
 		next := c.authorizedStep(a)
 		next.isSponsored = true
-		return next, cmp.Or(a.checkBridge(at, state), c.checkOwnOrder(payer, a, state))
+		return next, cmp.Or(a.checkBridge(at, state), a.checkForm(ctx, at), a.checkSubmitter(payer), c.checkOwnOrder(payer, a, state))
 	})
+}
+
+// spender returns the contract that needs the sender's allowance, or zero. The mint of version 1's token needs one for a fee alone.
+func (a Authorization) spender(at *reading.View, state reading.LedgerState) common.Address {
+	if a.Fee != 0 && at.Side == protocol.Brindle && at.Token != at.Custodian {
+		return at.Custodian
+	}
+	return at.Spender(state)
+}
+
+// checkForm refuses a form that the end in service does not take.
+func (a Authorization) checkForm(ctx context.Context, at *reading.View) error {
+	if a.Form == Plain {
+		return nil
+	}
+	features, err := at.Features(ctx)
+	if err == nil && !features.Has(bridge.OrderFees) {
+		return refuseAt(at, "%w", features.Need(bridge.OrderFees))
+	}
+	return err
+}
+
+func (a Authorization) checkSubmitter(payer reading.Key) error {
+	if a.Submitter != (common.Address{}) && a.Submitter != payer.Address() {
+		return reading.Refuse("only %s may submit the order, and this is %s", a.Submitter, payer.Address())
+	}
+	return nil
 }
 
 // checkOwnOrder refuses an order in the payer's name that the payer has not signed for this bridge.
@@ -164,59 +193,19 @@ func marked(s reading.LedgerState, oldBatches common.Hash) (named common.Hash) {
 	return named
 }
 
-// newAuthorization returns an unsigned authorization of an order whose reference has just been found unused.
-func newAuthorization(p *payment, head ethrpc.Header, state reading.LedgerState, validFor time.Duration) Authorization {
+// unsigned returns the authorization of a payment's one order, without what depends on the ledger. It has the first form unless the order needs another.
+func (c *Client) unsigned(p *payment) Authorization {
+	a := Authorization{Order: p.orders[0], From: p.from, LastChain: c.lastChain(p.orders[0]), FillBy: p.orders[0].offer().FillBy}
+	if a.feature() != "" {
+		a.Form = Full
+	}
+	return a
+}
+
+// validAt binds an authorization to the ledger as a view shows it, in which the payment's reference is unused.
+func (a Authorization) validAt(at *reading.View, state reading.LedgerState, p *payment, validFor time.Duration) Authorization {
 	// The contract checks the block time, but that jumps to the present when a halted ledger resumes.
-	validBefore := max(int64(head.Time), time.Now().Unix()) + int64(validFor/time.Second)
-	return Authorization{
-		Order: p.orders[0], From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: reading.OldBatchesOf(p.found),
-	}
-}
-
-func (c *Client) authorizedStep(a Authorization) step {
-	authorization := bindings.Authorization{Owner: a.From, ValidBefore: reading.BigOf(a.ValidBefore), Batches: a.Batches, Signature: a.Signature}
-	var next step
-	if ReferenceOf(a.Order).IsNumbered() {
-		next.spareGas = gasPerRun
-	}
-	if a.Direction == protocol.Deposits {
-		next.Data = bridge.Endpoint.PackDepositFor(a.asDeposit(), authorization, a.TokenSignature)
-	} else {
-		next.Data = bridge.Minter.PackBurnFor(a.asBurn(c.Deployment), authorization)
-	}
-	return next
-}
-
-func (c *Client) digest(a Authorization) common.Hash { return a.Digest(c.Deployment) }
-
-// Digest is the EIP-712 hash of an authorization. It is computed locally, so that a malicious node cannot trick the
-// key into signing a different order.
-func (a Authorization) Digest(d protocol.Deployment) common.Hash {
-	amount, ref, validBefore := wordOf(uint64(a.Amount)), a.Ref().Bytes(), wordOf(a.ValidBefore)
-	if a.Direction == protocol.Deposits {
-		lifetime := wordOf(uint64(a.asDeposit().Lifetime))
-		return d.Ashgrove.TypedDigest(a.Bridge, hashWords(depositType, a.From[:], a.To[:], amount, lifetime, ref, validBefore, a.Batches[:]))
-	}
-	return d.Brindle.TypedDigest(a.Bridge, hashWords(burnType, a.From[:], wordOf(d.Ashgrove.ChainID), a.To[:], amount, ref, validBefore, a.Batches[:]))
-}
-
-// signForToken signs the EIP-3009 transfer of a deposit to the Escrow. Its nonce ties it to that one authorization.
-func (c *Client) signForToken(domain []byte, account SmartAccount, a Authorization) ([]byte, error) {
-	message := hashWords(receiveType, a.From[:], c.Ledgers[protocol.Ashgrove].Custodian[:], wordOf(uint64(a.Amount)), nil, wordOf(a.ValidBefore), c.digest(a).Bytes())
-	signature, err := account.sign(crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message[:]))
-	if err != nil {
-		return nil, fmt.Errorf("sign the token's transfer: %w", err)
-	}
-	return signature, nil
-}
-
-func wordOf(n uint64) []byte { return reading.BigOf(n).Bytes() }
-
-// hashWords is Solidity's keccak256(abi.encode(...)) for values of fixed size.
-func hashWords(values ...[]byte) common.Hash {
-	var words []byte
-	for _, value := range values {
-		words = append(words, common.LeftPadBytes(value, 32)...)
-	}
-	return crypto.Keccak256Hash(words)
+	a.ValidBefore = uint64(max(int64(at.Head.Time), time.Now().Unix()) + int64(validFor/time.Second))
+	a.Bridge, a.Batches = state.Contracts.Endpoint, marked(state, reading.OldBatchesOf(p.found))
+	return a
 }

@@ -26,6 +26,7 @@ const (
 	gasPerPayment    = 1_500
 	gasPerText       = 28_500 // after a takeover, when version 1 is asked about it too
 	gasPerRunOfTexts = 13_600
+	gasPerLot        = 15_000
 	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
 	gasPerRun = 65_000
 	// maxBatchGas is what a transaction has left for those parts.
@@ -40,16 +41,20 @@ const (
 // It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
 // the references has been used otherwise, the error is a *UsedError that names them. It is ErrTooLarge if the ledger needs smaller batches.
 func (c *Client) SendBatch(ctx context.Context, key reading.Key, orders []Order) (Sent, error) {
-	if err := validateBatch(c.Deployment, orders); err != nil {
+	return c.sendBatch(ctx, key, orders, false)
+}
+
+func (c *Client) sendBatch(ctx context.Context, key reading.Key, orders []Order, willWait bool) (Sent, error) {
+	if err := c.validateBatch(orders); err != nil {
 		return Sent{}, err
 	}
-	orders = withShortestLifetime(orders)
-	p := &payment{from: key.Address(), orders: orders}
+	orders = withShortestLifetime(allAsSent(orders))
+	p := &payment{from: key.Address(), orders: orders, willWait: willWait}
 	allowance := c.newDraw(orders[0].Direction, p.from, totalOf(orders))
 	defer allowance.end()
 	return c.sendOnce(ctx, key, p, func(at *reading.View, state reading.LedgerState) (step, error) {
 		batch := bindings.Batch{Batches: reading.OldBatchesOf(p.found), Groups: groupsOf(state.Limits(), orders)}
-		most, spare := gasOf(batch.Groups)
+		most, spare := gasOf(orders[0], batch.Groups)
 		if most > maxBatchGas {
 			return step{}, reading.Refuse("the batch falls into %d runs of texts or of consecutive numbers in one lane, which may not fit a transaction; "+
 				"sort texts by amount, keep a series of numbers for each lane, or send it in parts", len(batch.Groups))
@@ -69,12 +74,22 @@ func (p *payment) isTooLarge(err error) bool {
 	return len(p.orders) > 1 && (errors.Is(err, txmgr.ErrTooMuchGas) || ethrpc.IsGasTooHigh(err) || ethrpc.IsOutOfGas(err) && !ethrpc.IsRevert(err))
 }
 
-// packBatch returns the calldata of a batch, with the direction and the lifetime of its first order.
+// packBatch returns the calldata of a batch, with the terms and the lifetime of its first order.
 func (c *Client) packBatch(first Order, batch bindings.Batch) []byte {
-	if first.Direction == protocol.Deposits {
-		return bridge.Endpoint.PackDepositMany(first.asDeposit().Lifetime, batch)
+	home, offer, lifetime := reading.BigOf(c.Deployment.Ashgrove.ChainID), bridge.PackOffer(first.offer()), first.asDeposit().Lifetime
+	switch isDeposit := first.Direction == protocol.Deposits; {
+	case isDeposit && first.IsRow:
+		return bridge.Endpoint.PackDepositRows(offer, batch)
+	case first.Fast:
+		return bridge.Endpoint.PackDepositFast(lifetime, offer, batch)
+	case isDeposit:
+		return bridge.Endpoint.PackDepositMany(lifetime, batch)
+	case first.IsRow:
+		return bridge.Minter.PackBurnRows(home, batch)
+	case first.Onward != "":
+		return bridge.Minter.PackBurnOnward(reading.BigOf(c.lastChain(first)), first.RefundTo, batch)
 	}
-	return bridge.Minter.PackBurnMany(reading.BigOf(c.Ledgers[protocol.Ashgrove].ChainID), batch)
+	return bridge.Minter.PackBurnMany(home, batch)
 }
 
 // withShortestLifetime gives some orders the one deadline that the Vault keeps for a batch. None is then minted later than it may be.
@@ -125,10 +140,15 @@ func taggedGroupsOf(limits protocol.LaneLimits, orders []LinkedOrder) (groups []
 
 // gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get
 // in ahead, and use higher numbers or move the boundaries of the chunks.
-func gasOf(groups []bindings.Group) (most, spare uint64) {
+func gasOf(like Order, groups []bindings.Group) (most, spare uint64) {
 	for _, group := range groups {
 		count := uint64(len(group.Payments) / protocol.PaymentSize)
-		most += count * gasPerPayment
+		if most += count * gasPerPayment; like.Fast {
+			most += (count/protocol.LotSize + 1) * gasPerLot
+		}
+		if like.IsRow {
+			most += gasPerRunOfTexts + count*gasPerRow
+		}
 		if _, first, isNumbered := protocol.SplitRef(group.FirstRef); isNumbered {
 			spare += (1 + (first%128+count-1)/128) * gasPerRun
 		} else {
@@ -139,18 +159,22 @@ func gasOf(groups []bindings.Group) (most, spare uint64) {
 	return most + spare, spare
 }
 
-func validateBatch(d protocol.Deployment, orders []Order) error {
+func (c *Client) validateBatch(orders []Order) error {
 	if len(orders) == 0 || len(orders) > MaxBatch {
 		return reading.Refuse("a batch holds 1 to %d orders, not %d", MaxBatch, len(orders))
+	} else if orders[0].IsRow && len(orders) > MaxRows {
+		return reading.Refuse("%w: it holds up to %d rows of a payroll", reading.ErrTooLarge, MaxRows)
 	}
 	seen := map[common.Hash]bool{}
 	var inWindow []uint64
 	for i, order := range orders {
-		switch err := order.validate(d); {
+		switch err := c.validateOwn(order); {
 		case err != nil:
 			return blame(orders, i, err)
 		case order.Direction != orders[0].Direction:
 			return reading.Refuse("a batch holds deposits or burns, not both")
+		case order.terms() != orders[0].terms():
+			return reading.Refuse("the orders of a batch must have one speed, filler's fee, last ledger and refund address, and all or none must be rows")
 		case seen[order.Ref()]:
 			return reading.Refuse("the batch has %s twice", ReferenceOf(order))
 		}

@@ -128,7 +128,7 @@ func TestTheDearestBatchesFitATransactionOrAreRefused(t *testing.T) {
 		}
 		for name, orders := range map[string][]Order{"texts": texts, "scattered": scattered[:maxBatchGas/(gasPerRun+gasPerPayment)]} {
 			must.Get(w.SendBatch(w.ctx, enginetest.Alice, orders))
-			most, _ := gasOf(batchOf(orders...).Groups)
+			most, _ := gasOf(Order{}, batchOf(orders...).Groups)
 			if used := w.nodes[protocol.Ashgrove].lastGas; used > most {
 				w.t.Errorf("%d %s took %d gas, and at most %d was expected", len(orders), name, used, most)
 			}

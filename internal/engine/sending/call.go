@@ -35,6 +35,7 @@ type idempotentCall struct {
 type step struct {
 	Call
 	isApproval bool
+	isEmpty    bool   // It does nothing, and comes from the key even of a smart account.
 	spareGas   uint64 // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
@@ -133,7 +134,9 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if a.step, err = call.next(a.checked); err != nil {
 		return txmgr.Call{}, err
 	}
-	if a.step.isFirst {
+	if a.step.isEmpty {
+		return txmgr.Call{To: &a.step.To, Value: new(big.Int)}, nil
+	} else if a.step.isFirst {
 		a.sponsored = sponsorship{}
 	}
 	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address(), a.step.isBatch); err != nil {
@@ -151,8 +154,8 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 }
 
 func (a *attempts) note(tx *types.Transaction) error {
-	if a.step.isApproval {
-		a.isApproved = true
+	if a.step.isApproval || a.step.isEmpty {
+		a.isApproved = a.isApproved || a.step.isApproval
 		return nil
 	}
 	if a.step.isSponsored {

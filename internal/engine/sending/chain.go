@@ -71,6 +71,13 @@ func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 		return reading.Refuse("a linked batch needs an ID")
 	case batch.Instant && ch.ledger.Side != protocol.Brindle:
 		return reading.Refuse("%s has no instant payments", ch.ledger.Title)
+	case batch.Instant && ch.termsOf(batch).feature() != "":
+		return reading.Refuse("an instant payment has no use for %s", ch.termsOf(batch).feature())
+	case batch.Rows && slices.ContainsFunc(batch.Orders, func(o LinkedOrder) bool { return !o.isText() }):
+		return reading.Refuse("a payroll's row needs a text reference")
+	}
+	if err := ch.termsOf(batch).validateTerms(); err != nil {
+		return err
 	}
 	added := &openBatch{LinkedBatch: batch, hash: batch.Link.Hash(), settled: settled}
 	for _, order := range batch.Orders {

@@ -37,12 +37,17 @@ type LinkedOrder struct {
 	Tail reading.Tag
 }
 
-// LinkedBatch is orders that one transaction of a Chain pays: deposits with the default lifetime on Ashgrove, and burns on Brindle.
+// LinkedBatch is orders that one transaction of a Chain pays: deposits on Ashgrove, and burns on Brindle.
 type LinkedBatch struct {
 	Link reading.Link
 	// Instant pays the recipients on Brindle instead, from the sender's own tokens. Such payments share the references of burns.
 	Instant bool
-	Orders  []LinkedOrder
+	// FillFeeBps, unless it is zero, makes the deposits fast. Rows and Onward are as IsRow and Onward in an Order, and the sender gets any refund.
+	// Each order's Amount is its Order's Debit.
+	FillFeeBps uint16
+	Rows       bool
+	Onward     string
+	Orders     []LinkedOrder
 	// Notes are logged if the batch runs without orders.
 	Notes []byte
 	// After is a final block from before the batch was first added, such as Checked.Final.
@@ -155,11 +160,16 @@ func valueOf(batches []*openBatch) (value protocol.Amount) {
 	return value
 }
 
-// unpack returns some orders without their references, and a claim on each text, by the index of its order.
-func (ch *Chain) unpack(linked []LinkedOrder) (orders []Order, texts map[int]reading.Claim) {
-	orders, texts = make([]Order, len(linked)), map[int]reading.Claim{}
-	for i, order := range linked {
-		if orders[i] = (Order{Direction: ch.ledger.Side.Outbound(), To: order.To, Amount: order.Amount}); order.isText() {
+// termsOf returns an order that has only what those of a batch share.
+func (ch *Chain) termsOf(b LinkedBatch) Order {
+	return Order{Direction: ch.ledger.Side.Outbound(), Fast: b.FillFeeBps != 0, FillFeeBps: b.FillFeeBps, IsRow: b.Rows, Onward: b.Onward}
+}
+
+// unpack returns a batch's orders without their references, and a claim on each text, by the index of its order.
+func (ch *Chain) unpack(b LinkedBatch) (orders []Order, texts map[int]reading.Claim) {
+	orders, texts = slices.Repeat([]Order{ch.termsOf(b).asSent()}, len(b.Orders)), map[int]reading.Claim{}
+	for i, order := range b.Orders {
+		if orders[i].To, orders[i].Amount = order.To, order.Amount; order.isText() {
 			texts[i] = reading.Claim{OwnRef: reading.OwnRef{Owner: ch.key.Address(), Hash: order.Ref}}
 		}
 	}
@@ -209,12 +219,13 @@ func (ch *Chain) payingStep(ctx context.Context, at *reading.View, state reading
 	if !ethrpc.IsRevert(err) {
 		return next, err
 	}
-	orders, texts := ch.unpack(due.Orders)
+	orders, texts := ch.unpack(due)
 	verdicts, err := ch.judge(ctx, at, orders, texts, CheckOptions{Instant: b.Instant, Reserve: ahead})
 	if err != nil {
 		return step{}, err
 	}
-	payable := LinkedBatch{Link: b.Link, Instant: b.Instant}
+	payable := due
+	payable.Orders, payable.Notes = nil, nil
 	for i, verdict := range verdicts {
 		if verdict.Err == nil {
 			payable.Orders = append(payable.Orders, due.Orders[i])
@@ -241,7 +252,7 @@ func (ch *Chain) estimated(ctx context.Context, at *reading.View, b LinkedBatch)
 	}
 	mostGas := ch.mostGas(at)
 	b.Orders = fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas)
-	orders, texts := ch.unpack(b.Orders)
+	orders, texts := ch.unpack(b)
 	found, err := at.LookUpTexts(ctx, texts)
 	if err != nil {
 		return step{}, err

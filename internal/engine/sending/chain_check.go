@@ -25,6 +25,10 @@ const (
 	ReferenceUsed    Obstacle = "reference_used"
 	Unreadable       Obstacle = "ledger_unreachable" // The nodes do not say whether its text is used.
 	WindingDown      Obstacle = "winding_down"
+	Retired          Obstacle = "route_retired"
+	Unsupported      Obstacle = "unsupported"  // The route's contracts lack a feature that the order needs.
+	CannotGoOn       Obstacle = "cannot_go_on" // The route that an onward transfer names would not take it.
+	RowPaid          Obstacle = "row_paid"
 	FundsShort       Obstacle = "insufficient_funds"
 	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded, or an issuer's token has no room for it.
 )
@@ -34,6 +38,7 @@ type Verdict struct {
 	Obstacle Obstacle
 	Err      error
 	Use      *reading.Use // with ReferenceUsed or Unreadable. It has no State if the nodes cannot tell.
+	Payer    RowPayer     // with RowPaid
 }
 
 // CheckOptions say how some orders would be paid.
@@ -83,7 +88,7 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 		}
 	}
 	if options.Reserve += valueOf(pending); len(orders) > 0 {
-		checked.Verdicts, err = ch.judge(ctx, at, orders, texts, options, pending...)
+		checked.Verdicts, err = ch.judge(ctx, at, allAsSent(orders), texts, options, pending...)
 	}
 	return checked, err
 }
@@ -134,9 +139,13 @@ func (ch *Chain) judge(ctx context.Context, at *reading.View, orders []Order, te
 	if err := checkDollar(ctx, at, from); err != nil && !j.hasEnded() {
 		return nil, err
 	}
+	payers, err := rowPayers(ctx, at, orders, func(i int) common.Hash { return texts[i].Hash })
+	if err != nil {
+		return nil, err
+	}
 	verdicts, used := make([]Verdict, len(orders)), ch.usedTexts(ctx, at, texts, options.Instant)
 	for i, order := range orders {
-		if verdicts[i] = used[i]; verdicts[i].Err != nil {
+		if verdicts[i] = cmp.Or(used[i], rowVerdict(payers, i)); verdicts[i].Err != nil {
 			continue
 		}
 		if obstacle, err := j.admit(order); err != nil {
@@ -166,7 +175,7 @@ type judgement struct {
 }
 
 func (j *judgement) hasEnded() bool {
-	return j.IsWindingDown() && (j.isInstant || j.Route.Direction == protocol.Deposits)
+	return j.checkRetired() != nil || j.IsWindingDown() && (j.isInstant || j.Route.Direction == protocol.Deposits)
 }
 
 func (j *judgement) admit(order Order) (Obstacle, error) {
@@ -176,8 +185,8 @@ func (j *judgement) admit(order Order) (Obstacle, error) {
 	if j.short != nil {
 		return FundsShort, j.short
 	}
-	if order.Amount > j.left {
-		err := fmt.Errorf("%s has %s to spare on %s, and needs %s", j.from, j.left, j.Source.Title, order.Amount)
+	if order.taken() > j.left {
+		err := fmt.Errorf("%s has %s to spare on %s, and needs %s", j.from, j.left, j.Source.Title, order.taken())
 		if j.isInstant {
 			j.short = err
 		}
@@ -188,7 +197,7 @@ func (j *judgement) admit(order Order) (Obstacle, error) {
 			return CapsFull, err
 		}
 	}
-	j.left -= order.Amount
+	j.left -= order.taken()
 	return "", nil
 }
 
@@ -204,13 +213,17 @@ func (j *judgement) checkAlone(order Order) (Obstacle, error) {
 		return InvalidReference, err
 	}
 	switch {
+	case j.checkRetired() != nil:
+		return Retired, j.checkRetired()
+	case j.isInstant && order.feature() != "":
+		return Unsupported, fmt.Errorf("an instant payment has no use for %s", order.feature())
 	case j.hasEnded():
 		return WindingDown, errors.New("the bridge is winding down, and takes only burns")
 	case order.To == common.Address{}:
 		return RecipientRefused, refuseDeadEnd(order.To)
 	}
-	if err := j.checkRecipient(order.To); err != nil {
-		return RecipientRefused, err
+	if err := order.validateTerms(); err != nil {
+		return Unsupported, err
 	}
-	return AmountOutOfRange, checkAmount(j.conditions.Snapshot, order.Amount)
+	return j.checkOrder(j.from, order)
 }

@@ -36,6 +36,9 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 			verdicts[i] = Verdict{Obstacle: InvalidReference, Err: errInstantText}
 		}
 	}
+	if len(unpaid) > 0 && !isInstant {
+		maps.Copy(verdicts, ch.client.verdictsElsewhere(ctx, at, unpaid))
+	}
 	if len(unpaid) == 0 || at.Side != protocol.Ashgrove {
 		return verdicts
 	}
@@ -51,6 +54,24 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 	for i, verdict := range verdictsOn(ctx, brindle, unpaid) {
 		if use := verdict.Use; use.State == "" || use.Payment != nil && use.Payment.Instant { // Any other is a payout's.
 			verdicts[i] = verdict
+		}
+	}
+	return verdicts
+}
+
+// verdictsElsewhere returns a verdict for each of some texts that another route has paid, or for all if the nodes cannot tell.
+func (c *Client) verdictsElsewhere(ctx context.Context, at *reading.View, texts map[int]reading.Claim) map[int]Verdict {
+	verdicts, places := map[int]Verdict{}, slices.Sorted(maps.Keys(texts))
+	asked := make([]reading.Claim, len(places))
+	for n, i := range places {
+		asked[n] = texts[i]
+	}
+	err := c.AddElsewhere(ctx, at, asked)
+	for n, one := range asked {
+		if one.Payment != nil {
+			verdicts[places[n]] = usedVerdict(one.Use)
+		} else if err != nil {
+			verdicts[places[n]] = doubtfulVerdict(one, err)
 		}
 	}
 	return verdicts
@@ -98,11 +119,8 @@ func checkNotPaidInstantly(ctx context.Context, v *reading.View, from common.Add
 	if found = slices.DeleteFunc(found, func(one reading.Claim) bool { return one.Payment == nil || !one.Payment.Instant }); len(found) == 0 {
 		return cmp.Or(v.Named(err), v.Behind)
 	}
-	for i := range found {
-		found[i].Conflict = true
+	if err := v.MarkFinal(ctx, found); err != nil {
+		return err
 	}
-	if err := v.MarkFinal(ctx, found); err != nil || !reading.AreFinal(found) {
-		return cmp.Or(err, fmt.Errorf("%w, %w", &reading.UsedError{Uses: reading.UsesOf(found)}, reading.ErrNotFinal))
-	}
-	return reading.Doubted(reading.Refuse("%w", &reading.UsedError{Uses: reading.UsesOf(found)}), v.Behind)
+	return refuseOtherPayments(found, v.Behind)
 }

@@ -3,6 +3,7 @@ package sending
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,8 +21,15 @@ import (
 // its refusal method, so they cannot disagree.
 type conditions struct {
 	*following.Snapshot
-	views reading.Views
-	funds map[common.Address]reading.Funds // of the senders that are known
+	views   reading.Views
+	network protocol.Network
+	// features are the source's. They are read only for deposits, and for burns that need one.
+	features bridge.Features
+	// secondLegs has the route that each onward transfer names.
+	secondLegs map[string]secondLeg
+	// refusedCollectors has those who would collect a burn's fee, and whom the token refuses.
+	refusedCollectors map[common.Address]bool
+	funds             map[common.Address]reading.Funds // of the senders that are known
 	// lastOfAshgrove names that ledger's contracts to an instant payment, which has no view of it. It may be nil.
 	lastOfAshgrove *bridge.Status
 	// isBlocked has the recipients whom the destination would refuse to pay.
@@ -45,7 +53,10 @@ func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment
 		err = checkNotPaidInstantly(ctx, found.Destination, from, orders)
 	}
 	if err == nil {
-		err = found.judge(from, orders...)
+		err = cmp.Or(c.checkNotPaidElsewhere(ctx, source, p), checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...))
+	}
+	if err == nil && !p.isSigned {
+		err = c.checkLastLedger(ctx, found.Destination, orders)
 	}
 	if err == nil && !p.isSigned {
 		err = checkNotLost(ctx, found.Snapshot, from, orders)
@@ -71,7 +82,7 @@ func (c *Client) conditionsAt(ctx context.Context, source *reading.View, senders
 func (c *Client) readConditions(ctx context.Context, both reading.Views, senders []common.Address, orders []Order) (*conditions, error) {
 	direction := orders[0].Direction
 	source, destination := both[direction.Source()], both[direction.Destination()]
-	found := &conditions{views: both, funds: map[common.Address]reading.Funds{}}
+	found := &conditions{views: both, network: c.Network, funds: map[common.Address]reading.Funds{}}
 	var hourly []byte
 	err := both.Together(ctx, func(ctx context.Context) (err error) {
 		if found.Snapshot, err = c.TakeSnapshot(ctx, direction, both); err == nil {
@@ -83,6 +94,17 @@ func (c *Client) readConditions(ctx context.Context, both reading.Views, senders
 		return err
 	}, func(ctx context.Context) (err error) {
 		found.deadEnds, err = readDeadEnds(ctx, both, orders)
+		return err
+	}, func(ctx context.Context) (err error) {
+		if direction == protocol.Deposits || slices.ContainsFunc(orders, func(o Order) bool { return o.feature() != "" }) {
+			found.features, err = source.Features(ctx)
+		}
+		return err
+	}, func(ctx context.Context) (err error) {
+		if direction == protocol.Payouts && source != destination {
+			found.secondLegs = c.readSecondLegs(ctx, destination, orders)
+			found.refusedCollectors, err = readCollectors(ctx, source, orders)
+		}
 		return err
 	}, func(ctx context.Context) (err error) {
 		if len(senders) == 1 {
@@ -104,13 +126,10 @@ func readWelcome(ctx context.Context, v *reading.View, found *conditions, sender
 	questions := []bridge.Question{{To: v.Inbox, Input: bridge.Inbox.PackHourlySpending(), Size: len(transfer.Queue{}.Hourly) * common.HashLength}}
 	asked := map[common.Address]int{}
 	for _, order := range orders {
-		if asked[order.To] != 0 || order.To == (common.Address{}) {
-			continue
-		}
-		if asked[order.To] = len(questions); v.Side == protocol.Brindle {
-			questions = append(questions, bridge.Word(v.Custodian, bridge.Mint.PackRefused(order.To)))
-		} else {
-			questions = append(questions, bridge.Word(v.Token, reading.Token.PackIsBlacklisted(order.To))) // Not every token has it.
+		for _, to := range order.accounts() {
+			if asked[to] == 0 {
+				asked[to], questions = len(questions), append(questions, aboutRefusal(v, to))
+			}
 		}
 	}
 	needsLink := v.Side == protocol.Brindle && len(senders) == 1 && slices.ContainsFunc(orders, func(o Order) bool { return o.Direction == protocol.Deposits && o.Reference != "" })
@@ -169,20 +188,44 @@ func (c *conditions) refusal(from common.Address, orders []Order) error {
 			return blame(orders, i, reading.Refuse("%w", err))
 		}
 	}
-	if err := cmp.Or(checkOpen(c.Snapshot), c.checkSender(from)); err != nil {
+	if err := cmp.Or(c.checkRetired(), checkOpen(c.Snapshot), c.checkSender(from)); err != nil {
 		return err
 	}
 	var total protocol.Amount
 	for i, order := range orders {
-		if err := cmp.Or(checkAmount(c.Snapshot, order.Amount), c.checkRecipient(order.To)); err != nil {
+		if _, err := c.checkOrder(from, order); err != nil {
 			return blame(orders, i, err)
 		}
-		total += order.Amount
+		total += order.taken()
 	}
 	if held, isKnown := c.funds[from]; isKnown && held.Balance < total {
 		return reading.Refuse("%s has %s on %s, and needs %s", from, held.Balance, c.Source.Title, total)
 	}
 	return c.checkQueue(orders)
+}
+
+// checkOrder makes the checks that are about one order alone. Its Obstacle counts only with an error.
+func (c *conditions) checkOrder(from common.Address, order Order) (Obstacle, error) {
+	if feature := order.feature(); feature != "" && !c.features.Has(feature) {
+		return Unsupported, reading.Refuse("%w", c.features.Need(feature))
+	}
+	if err := cmp.Or(c.checkPayee(order), c.checkCollector(order.FeeTo)); err != nil {
+		return RecipientRefused, err
+	}
+	if err := checkAmount(c.Outbox, order.Amount); err != nil || order.Onward == "" {
+		return AmountOutOfRange, err
+	}
+	return c.checkOnward(from, order)
+}
+
+// ErrRetired comes with the refusal of a deposit on a route that takes no more.
+var ErrRetired = errors.New("is retired: it takes no more deposits, and its tokens can still be burned")
+
+func (c *conditions) checkRetired() error {
+	if c.features.DepositsClosed && !c.IsWindingDown() {
+		return reading.Refuse("the route %s %w", c.Source.Route, ErrRetired)
+	}
+	return nil
 }
 
 func (c *conditions) checkSender(from common.Address) error {
@@ -206,12 +249,10 @@ func checkOpen(s *following.Snapshot) error {
 	return nil
 }
 
-func minimumOf(s *following.Snapshot) protocol.Amount {
-	return protocol.Amount(s.Outbox.Terms.Minimum.Uint64())
-}
+func minimumOf(s bridge.Status) protocol.Amount { return protocol.Amount(s.Terms.Minimum.Uint64()) }
 
-func checkAmount(s *following.Snapshot, amount protocol.Amount) error {
-	switch largest := s.Outbox.Limits().Max(); {
+func checkAmount(s bridge.Status, amount protocol.Amount) error {
+	switch largest := s.Limits().Max(); {
 	case amount > largest:
 		return reading.Refuse("%s is more than the largest transfer, %s; send it in parts", amount, largest)
 	case amount < minimumOf(s):

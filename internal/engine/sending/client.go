@@ -23,6 +23,7 @@ type Client struct {
 // sharedState is what the Clients of one network have in common.
 type sharedState struct {
 	clients sync.Map // a *Client by its route's name
+	texts   heldTexts
 	payers  sync.Map // a *perAccount[*payer] by chain ID, since a key has one line of nonces on a ledger
 }
 

@@ -30,7 +30,7 @@ func (s *Sponsor) keepSendable(ctx context.Context, at *reading.View, offers []*
 		case o.IsWithheld:
 			o.Err = ErrWithheld
 		default:
-			o.Err = CheckOrder(s.client.Deployment, o.order.Order)
+			o.Err = CheckSigned(s.client.Network, s.client.Route, o.order.Authorization)
 		}
 		if o.Err == nil {
 			sendable = append(sendable, o)
@@ -86,5 +86,6 @@ func (c *Client) isGenuine(ctx context.Context, at *reading.View, a Authorizatio
 	if a.Direction == protocol.Deposits {
 		call = call[:len(call)-word] // The token's signature is no part of the order's.
 	}
-	return bytes.Contains(tx.Data(), call), nil
+	isPacked := a.Form == Full && bytes.Contains(tx.Data(), a.packedDepositHead()) && bytes.Contains(tx.Data(), a.Signature)
+	return isPacked || bytes.Contains(tx.Data(), call), nil
 }

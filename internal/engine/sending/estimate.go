@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -27,6 +28,15 @@ type Estimate struct {
 // Estimate prices any number of payments with text references, sent in full batches. The error is ErrRefused if the bridge
 // takes no payments in that direction now.
 func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
+	return c.estimate(ctx, direction, amounts, uint64(len(amounts)*(gasPerPayment+gasPerText)+(len(amounts)+MaxBatch-1)/MaxBatch*gasPerBatch))
+}
+
+// EstimateRows is Estimate for the rows of a payroll.
+func (c *Client) EstimateRows(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
+	return c.estimate(ctx, direction, amounts, uint64(len(amounts)*(gasPerPayment+gasPerText+gasPerRow)+(len(amounts)+MaxRows-1)/MaxRows*gasPerBatch))
+}
+
+func (c *Client) estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount, gas uint64) (Estimate, error) {
 	if err := reading.CheckDirection(direction); err != nil {
 		return Estimate{}, err
 	}
@@ -38,20 +48,19 @@ func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amo
 		if err != nil {
 			return Estimate{}, err
 		}
-		if err := checkOpen(found.Snapshot); err != nil {
+		if err := cmp.Or(found.checkRetired(), checkOpen(found.Snapshot)); err != nil {
 			return Estimate{}, reading.Refuse("%w (as of %s)", reading.ReasonOf(err), both.AsOf().Blocks(c.Deployment))
 		}
 		tip, err := found.Source.RPC.SuggestTip(ctx)
 		if err != nil {
 			return Estimate{}, found.Source.Named(err)
 		}
-		return found.estimate(amounts, new(big.Int).Add(tip, found.Source.Head.BaseFee)), nil
+		return found.estimate(amounts, gas, new(big.Int).Add(tip, found.Source.Head.BaseFee)), nil
 	})
 }
 
-func (c *conditions) estimate(amounts []protocol.Amount, gasPrice *big.Int) Estimate {
-	gas := len(amounts)*(gasPerPayment+gasPerText) + (len(amounts)+MaxBatch-1)/MaxBatch*gasPerBatch
-	estimate := Estimate{FeeWei: new(big.Int), GasWei: new(big.Int).Mul(gasPrice, reading.BigOf(uint64(gas)))}
+func (c *conditions) estimate(amounts []protocol.Amount, gas uint64, gasPrice *big.Int) Estimate {
+	estimate := Estimate{FeeWei: new(big.Int), GasWei: new(big.Int).Mul(gasPrice, reading.BigOf(gas))}
 	var total protocol.Amount
 	queue, limits := c.queue, c.Outbox.Limits()
 	for _, amount := range amounts {
@@ -71,7 +80,7 @@ func (c *conditions) estimate(amounts []protocol.Amount, gasPrice *big.Int) Esti
 // CheckQueue refuses deposits that, sent together, would wait for the caps until some of them could only be refunded.
 // SendBatch judges only its own orders, so call this before sending several batches at once.
 func (c *Client) CheckQueue(ctx context.Context, orders []Order) error {
-	deposits := slices.DeleteFunc(slices.Clone(orders), func(o Order) bool { return o.Direction != protocol.Deposits })
+	deposits := slices.DeleteFunc(allAsSent(orders), func(o Order) bool { return o.Direction != protocol.Deposits })
 	if len(deposits) == 0 {
 		return nil
 	}

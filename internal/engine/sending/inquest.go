@@ -101,7 +101,7 @@ func (c *Client) holdInquest(ctx context.Context, at *reading.View, offers []*Of
 		if f.Err != nil {
 			continue
 		}
-		if isPaid := f.Payment.Is(order.To, order.Amount, false); isPaid && !o.isProved {
+		if isPaid := order.isPaidBy(f.Payment); isPaid && !o.isProved {
 			isGenuine, err := c.isGenuine(ctx, at, order, f.Payment.Tx)
 			f.IsForged, f.Err = !isGenuine, err
 		} else if !isPaid && !f.Final { // A busy window never shows since when a number has been behind it.

@@ -26,7 +26,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// sponsor has too.
+// sponsor has coin for gas in a live world, as Alice has.
 var sponsor = evmtest.Key("sponsor")
 
 // live is a world that a client can send to. Each ledger makes a block a second, on the clock of a synctest bubble.
@@ -47,13 +47,7 @@ func goLive(t *testing.T, world *audittest.World, test func(*live)) {
 		w.ctx, stop = context.WithTimeout(t.Context(), 2*time.Minute)
 		defer stop()
 		for _, side := range protocol.Sides {
-			m := &miner{Node: world.Source(side.Outbound()), pool: map[poolKey]*types.Transaction{}, minedAt: time.Now()}
-			must.NoError(t, m.Mine(evmtest.Tx{Effect: func(s *state.StateDB) {
-				for _, key := range []reading.Key{enginetest.Alice, sponsor} {
-					s.AddBalance(key.Address(), uint256.NewInt(10*params.Ether), 0)
-				}
-			}}))
-			w.nodes[side] = m
+			w.nodes[side] = newMiner(t, world.Source(side.Outbound()))
 		}
 		w.Client = w.newClient()
 		test(w)
@@ -132,6 +126,16 @@ type miner struct {
 	onSend   func()
 	// perByte is the gas that a transaction pays for each byte before it runs, as on Arbitrum. Estimates show all but hidden of it.
 	perByte, hidden uint64
+}
+
+func newMiner(t *testing.T, node *evmtest.Node) *miner {
+	m := &miner{Node: node, pool: map[poolKey]*types.Transaction{}, minedAt: time.Now()}
+	must.NoError(t, m.Mine(evmtest.Tx{Effect: func(s *state.StateDB) {
+		for _, key := range []reading.Key{enginetest.Alice, sponsor} {
+			s.AddBalance(key.Address(), uint256.NewInt(10*params.Ether), 0)
+		}
+	}}))
+	return m
 }
 
 func (m *miner) serve() (done func()) {

@@ -58,6 +58,7 @@ type Offer struct {
 
 	order        submitted
 	isProved     bool
+	lowest       uint64      // the lowest number that had to stay in its window, when it was last judged
 	isPending    atomic.Bool // It is expected to take its amount in a coming block.
 	isPassedOver atomic.Bool // The ledger refuses it.
 	retries
@@ -65,7 +66,7 @@ type Offer struct {
 
 // Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
 func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
-	return &Offer{ID: id, isProved: isProved, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved), found: reading.Claim{Use: reading.Use{State: reading.Unused}}}}
+	return &Offer{ID: id, isProved: isProved, order: *s.client.newSubmitted(a, isProved)}
 }
 
 // Obstacle returns the kind of Err, or "".
@@ -154,11 +155,18 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		}
 		room.take(part)
 		var batch []*Offer
+		run := map[common.Address]uint64{} // how many of a sender's next numbers the batch has used so far
 		for _, o := range part.open() {
-			if own := (reading.OwnRef{Owner: o.From, Hash: o.Ref()}); isBatched[own] || s.isCarried(o.Authorization) {
+			own, next := reading.OwnRef{Owner: o.From, Hash: o.Ref()}, offerOf[o].lowest+run[o.From]
+			switch {
+			case isBatched[own] || s.isCarried(o.Authorization):
 				o.refusal = fmt.Errorf("%w: another order with its reference is being sent", ErrOutOfTurn)
-			} else {
-				o.isTried, isBatched[own], batch = true, true, append(batch, offerOf[o])
+			case o.isBeyond && o.Numbered.Number >= next+reading.WindowSize:
+				o.refusal = outOfTurn(o.Numbered.Number, next, next-1)
+			default:
+				if o.isTried, isBatched[own], batch = true, true, append(batch, offerOf[o]); o.Numbered.Number == next {
+					run[o.From]++
+				}
 			}
 		}
 		if len(batch) > 0 {
@@ -187,7 +195,11 @@ func (s *Sponsor) submissionOf(offers []*Offer) *submission {
 
 // isPaid reports whether the last look found the order paid as it was signed.
 func (o *Offer) isPaid() bool {
-	return o.order.found.Payment.Is(o.order.To, o.order.Amount, false)
+	return o.order.isPaidBy(o.order.found.Payment)
+}
+
+func (a Authorization) isPaidBy(p *reading.Payment) bool {
+	return p.Is(a.To, a.Amount, false) && p.LastChain == a.LastChain
 }
 
 // keepInTurn returns the offers whose numbers their windows would take, and that would make no other order expire.
@@ -223,9 +235,13 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *reading.View, offers []*Of
 	}
 	return slices.DeleteFunc(offers, func(o *Offer) bool {
 		number, isInWindow := o.order.windowNumber()
-		if first := lowest[o.order.From]; isInWindow && number >= first+reading.WindowSize {
+		first, top := lowest[o.order.From], uint64(windows[o.order.From].Highest)
+		isOutside := isInWindow && number >= first+reading.WindowSize
+		// SECURITY: without a named submitter, a stranger could send the later orders first, and so make the others expire.
+		o.lowest, o.order.isBeyond = first, isOutside && first == top+1 && o.order.Form == Packed && o.order.Submitter == s.payer.Address()
+		if isOutside && !o.order.isBeyond {
 			const longestWait = 30
-			o.Err = outOfTurn(number, first, uint64(windows[o.order.From].Highest))
+			o.Err = outOfTurn(number, first, top)
 			o.Wait = time.Duration(min((number-first)/reading.WindowSize, longestWait)) * reading.RecheckEvery
 		}
 		return o.Err != nil
@@ -303,7 +319,7 @@ func (s *Sponsor) pendingOf(owner common.Address) (total protocol.Amount) {
 	defer s.mu.Unlock()
 	for _, o := range s.carried[owner] {
 		if o.isPending.Load() {
-			total += o.order.Amount
+			total += o.order.taken()
 		}
 	}
 	return total

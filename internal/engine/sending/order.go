@@ -1,7 +1,9 @@
 package sending
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +28,7 @@ type Order struct {
 	// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
 	Numbered transfer.Numbered `json:"numbered,omitzero"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour, and over 26 hours counts as 26.
+	// A fast deposit and a row always have 26 hours.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
@@ -33,6 +36,27 @@ type Order struct {
 	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
 	// It is not in the JSON, which a sponsor gets, so store it beside that.
 	NewSince time.Time `json:"-"`
+	// ThisRouteOnly is the caller's word that its text was never sent on another route, so no other route is asked.
+	ThisRouteOnly bool `json:"-"`
+
+	// Fast offers a deposit to fillers. One that pays the recipient at once keeps FillFeeBps ten-thousandths of the Amount, and zero means
+	// DefaultFillFeeBps. If nobody does, the recipient gets the whole Amount at the usual time. A reference pays once at any speed.
+	Fast       bool   `json:"fast,omitempty"`
+	FillFeeBps uint16 `json:"fill_fee_bps,omitempty"`
+	// IsRow makes it a payroll's row: its text, recipient and Amount are paid once on the route, whichever account pays.
+	// The recipient gets at least the Amount, so a fast row's sender pays the filler's fee on top.
+	IsRow bool `json:"-"`
+
+	// Onward names another route. A burn then goes on through the home ledger, and pays To on that route's destination.
+	// If it cannot go on, RefundTo gets the dollars on the home ledger. Zero means the sender, unless that is a contract.
+	Onward   string         `json:"onward,omitempty"`
+	RefundTo common.Address `json:"refund_to,omitzero"`
+
+	// Fee goes to FeeTo, on top of the Amount and in the same token, if the transfer is made. Only a signed order has one.
+	Fee   protocol.Amount `json:"fee,omitempty"`
+	FeeTo common.Address  `json:"fee_to,omitzero"`
+	// Submitter, if set, is the only account that can submit a signed burn. A sender with over 64 orders under way must name one.
+	Submitter common.Address `json:"submitter,omitzero"`
 }
 
 // Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
@@ -67,7 +91,7 @@ func (o Order) Ref() common.Hash { return ReferenceOf(o).Ref() }
 // out a signed order in one transaction with other transfers, under the same reference.
 func (o Order) SentAs(t transfer.Transfer, from common.Address, tx common.Hash) bool {
 	return t.Source.Hash == tx && t.Direction == o.Direction && t.Kind != protocol.Refund.String() &&
-		t.Sender == from && t.Ref == o.Ref() && t.Recipient == o.To && t.Amount == o.Amount
+		t.Sender == from && t.Ref == o.Ref() && t.Recipient == o.To && (t.Amount == o.Amount || o.IsRow)
 }
 
 // validate refuses an order that is invalid regardless of the ledgers' state.
@@ -82,12 +106,47 @@ func (o Order) validate(d protocol.Deployment) error {
 	case o.Lifetime != 0 && (o.Lifetime < minLifetime || o.Lifetime > math.MaxUint32*time.Second):
 		return reading.Refuse("a lifetime of %s is out of range; the least is %s", o.Lifetime, minLifetime)
 	}
-	return reading.CheckDirection(o.Direction)
+	return cmp.Or(reading.CheckDirection(o.Direction), o.validateTerms())
+}
+
+// validateIn is validate for one route of a network.
+func (o Order) validateIn(network protocol.Network, route protocol.Route) error {
+	if err := o.validate(route.Deployment); err != nil {
+		return err
+	}
+	for _, account := range o.accounts() {
+		if isDeadEnd(network, account) {
+			return refuseDeadEnd(account)
+		}
+	}
+	if o.Onward == "" {
+		return nil
+	}
+	switch last, err := network.Route(o.Onward); {
+	case err != nil:
+		return reading.Refuse("%w", err)
+	case last.Name == route.Name:
+		return reading.Refuse("the tokens are on %s already, so they cannot go on to it", last.Name)
+	}
+	return nil
+}
+
+// validateOwn refuses an order that its sender cannot send by itself.
+func (c *Client) validateOwn(o Order) error {
+	if o.FeeTo != (common.Address{}) || o.Submitter != (common.Address{}) {
+		return reading.Refuse("only a signed order has a fee or a submitter; use Authorize")
+	}
+	return o.validateIn(c.Network, c.Route)
+}
+
+// accounts lists those that the order may pay, as far as it names them.
+func (o Order) accounts() []common.Address {
+	return slices.DeleteFunc([]common.Address{o.To, o.RefundTo, o.FeeTo}, func(a common.Address) bool { return a == common.Address{} })
 }
 
 func totalOf(orders []Order) (total protocol.Amount) {
 	for _, order := range orders {
-		total += order.Amount
+		total += order.taken()
 	}
 	return total
 }

@@ -33,9 +33,10 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 	if from != (common.Address{}) {
 		senders = append(senders, from)
 	}
-	if err := complete.validate(c.Deployment); err != nil {
+	if err := complete.validateIn(c.Network, c.Route); err != nil {
 		return reading.Quote{}, err
 	}
+	order = order.asSent()
 	return reading.Read(ctx, c.Reader, func(both reading.Views) (reading.Quote, error) {
 		if err := both.Behind(); err != nil {
 			return reading.Quote{}, err
@@ -44,7 +45,7 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err != nil {
 			return reading.Quote{}, err
 		}
-		if err := checkAmount(found.Snapshot, order.Amount); err != nil {
+		if err := checkAmount(found.Outbox, order.Amount); err != nil {
 			return reading.Quote{}, fmt.Errorf("%w (as of %s)", err, both.AsOf().Blocks(c.Deployment))
 		}
 		quote := found.quote(from, order)
@@ -55,6 +56,14 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 			if err = checkNotLost(ctx, found.Snapshot, cmp.Or(from, common.MaxAddress), []Order{order}); errors.Is(err, reading.ErrRefused) {
 				quote.Refusal, err = reading.ReasonOf(err).Error(), nil
 			}
+		}
+		if err == nil && quote.Refusal == "" {
+			if err = c.checkLastLedger(ctx, found.Destination, []Order{order}); errors.Is(err, reading.ErrRefused) && !errors.Is(err, reading.ErrCannotTell) {
+				quote.Refusal, err = reading.ReasonOf(err).Error(), nil
+			}
+		}
+		if err == nil && quote.Fast != nil {
+			err = found.addFills(ctx, &quote, order)
 		}
 		if err == nil && order.Direction == protocol.Deposits && quote.Refusal == "" {
 			quote.Refusal, err = dollarStop(ctx, found.Source, senders)
@@ -90,17 +99,20 @@ func (c *conditions) quote(from common.Address, order Order) reading.Quote {
 		FinalityTag:    c.Outbox.Tag(),
 		Signatures:     uint64(c.Inbox.Threshold),
 		Paused:         c.Outbox.Paused || c.Inbox.Paused,
-		Closed:         c.Outbox.InPhase() != bridge.Open || order.Direction == protocol.Deposits && c.IsWindingDown(),
+		Closed:         c.Outbox.InPhase() != bridge.Open || c.features.DepositsClosed || order.Direction == protocol.Deposits && c.IsWindingDown(),
 		WindingDown:    c.IsWindingDown(),
 		PaidOut:        reading.SharedOf(bridge.Ratio(c.Books.Ratio), order.Amount),
 		Room:           c.Status().Room(lane),
 		Ahead:          c.Status().InFlight(lane),
 		CapWaitSeconds: uint64((wait + time.Second - 1) / time.Second),
 		WouldExpire:    order.Direction == protocol.Deposits && transfer.Outlasts(wait+c.overrun, order.Lifetime),
-		Minimum:        minimumOf(c.Snapshot),
+		Minimum:        minimumOf(c.Outbox),
 		Maximum:        c.Outbox.Limits().Max(),
 		FeeWei:         c.Outbox.Fee(order.Amount),
 		AsOf:           c.views.AsOf(),
+	}
+	if order.Fast {
+		quote.Fast = &reading.FastQuote{FeeBps: order.FillFeeBps, Fee: order.Amount - order.least(), Received: order.least()}
 	}
 	if refusal := c.refusal(from, []Order{order}); refusal != nil {
 		quote.Fits, quote.Refusal = false, reading.ReasonOf(refusal).Error()

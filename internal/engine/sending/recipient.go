@@ -16,9 +16,7 @@ import (
 func readDeadEnds(ctx context.Context, both reading.Views, orders []Order) (map[common.Address]bool, error) {
 	var recipients []common.Address
 	for _, order := range orders {
-		if order.To != (common.Address{}) {
-			recipients = append(recipients, order.To)
-		}
+		recipients = append(recipients, order.accounts()...)
 	}
 	slices.SortFunc(recipients, common.Address.Cmp)
 	recipients, ledgers := slices.Compact(recipients), slices.Compact(both[:]) // An instant payment has Brindle twice.
@@ -37,13 +35,67 @@ func readDeadEnds(ctx context.Context, both reading.Views, orders []Order) (map[
 	return deadEnds, err
 }
 
-func (c *conditions) checkRecipient(to common.Address) error {
+// aboutRefusal asks whether a ledger's token refuses to pay an account. Not every dollar answers.
+func aboutRefusal(v *reading.View, to common.Address) bridge.Question {
+	if v.Side == protocol.Brindle {
+		return bridge.Word(v.Custodian, bridge.Mint.PackRefused(to))
+	}
+	return bridge.Word(v.Token, reading.Token.PackIsBlacklisted(to))
+}
+
+// readCollectors says which of some orders' collectors the source refuses. One of those would make a whole call of packed burns revert.
+func readCollectors(ctx context.Context, source *reading.View, orders []Order) (map[common.Address]bool, error) {
+	var collectors []common.Address
+	var questions []bridge.Question
+	for _, order := range orders {
+		if order.FeeTo != (common.Address{}) && !slices.Contains(collectors, order.FeeTo) {
+			collectors, questions = append(collectors, order.FeeTo), append(questions, aboutRefusal(source, order.FeeTo))
+		}
+	}
+	answers, err := bridge.Bundle(ctx, source.RPC, source.Head.Hash, questions...)
+	isRefused := map[common.Address]bool{}
+	for i := 0; err == nil && i < len(answers); i++ {
+		isRefused[collectors[i]] = reading.AmountOf(answers[i]) != 0
+	}
+	return isRefused, source.Named(err)
+}
+
+// isDeadEnd reports whether any route's file names an address as one of its contracts.
+func isDeadEnd(network protocol.Network, to common.Address) bool {
+	return slices.ContainsFunc(network, func(route protocol.Route) bool { return bridge.IsDeadEnd(route.Deployment, to) })
+}
+
+// checkSpendable refuses an address that nobody can spend from. A quote may leave an address out.
+func (c *conditions) checkSpendable(to common.Address) error {
 	switch {
-	case to == common.Address{}: // A quote may leave it out.
-	case bridge.IsDeadEnd(c.Deployment, to, &c.Outbox, &c.Inbox, c.lastOfAshgrove):
+	case to == common.Address{}:
+	case bridge.IsDeadEnd(c.Deployment, to, &c.Outbox, &c.Inbox, c.lastOfAshgrove) || isDeadEnd(c.network, to):
 		return refuseDeadEnd(to)
 	case c.deadEnds[to]:
 		return reading.Refuse("%s is a burn address or a contract of a Trestle bridge, so nobody could spend what it got", to)
+	}
+	return nil
+}
+
+// checkPayee is checkRecipient for an order's recipient. An onward transfer's is not paid on this route's destination.
+func (c *conditions) checkPayee(order Order) error {
+	if order.Onward != "" {
+		return c.checkSpendable(order.To)
+	}
+	return c.checkRecipient(order.To)
+}
+
+func (c *conditions) checkCollector(feeTo common.Address) error {
+	if c.refusedCollectors[feeTo] {
+		return reading.Refuse("%s refuses to credit %s, who would collect the fee", c.Source.Title, feeTo)
+	}
+	return c.checkSpendable(feeTo)
+}
+
+func (c *conditions) checkRecipient(to common.Address) error {
+	switch err := c.checkSpendable(to); {
+	case err != nil:
+		return err
 	case c.isBlocked[to] && c.Source == c.Destination:
 		return reading.Refuse("%s refuses to credit %s", c.Source.Title, to)
 	case c.isBlocked[to] && c.Route.Direction == protocol.Deposits:

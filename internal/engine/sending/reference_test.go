@@ -186,7 +186,7 @@ func mixedHistory(w *audittest.World, series string) map[reading.Reference]readi
 		case i%5 == 3 && series == transfer.WindowSeries:
 			a := Authorization{Order: order, From: enginetest.Alice.Address(), ValidBefore: 1 << 39, Bridge: end}
 			a.Signature = must.Get(accountOf(enginetest.Alice).sign(c.digest(a)))
-			callUnchecked(w, end, bridge.Minter.PackBurnSigned([3][]byte{c.compactForm(a, false)}))
+			callUnchecked(w, end, packBurnSigned(protocol.DefaultLaneLimits, []*submitted{c.newSubmitted(a, false)}))
 		default:
 			callUnchecked(w, end, bridge.Minter.PackBurn(order.asBurn(w.Deployment)))
 		}

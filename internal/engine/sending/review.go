@@ -18,6 +18,8 @@ type Review struct {
 	// Transfers has, for each order, the transfer that its reference has sent in a final block. It is nil if there is none, and
 	// for one of version 1 that cannot be followed.
 	Transfers []*transfer.Transfer
+	// RowPayers has, for each order, who has paid its row. It is nil if no order IsRow, or the route's contracts have no rows.
+	RowPayers []RowPayer
 	// AsOf names the blocks of which this is true.
 	AsOf transfer.AsOf
 }
@@ -35,6 +37,7 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 	if err := reading.ValidateReferences(orders[0].Direction, asked); err != nil {
 		return Review{}, err
 	}
+	orders = allAsSent(orders)
 	return reading.Read(ctx, c.Reader, func(both reading.Views) (Review, error) {
 		if err := both.Behind(); err != nil {
 			return Review{}, err
@@ -51,18 +54,31 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		if err == nil && source.Side == protocol.Ashgrove {
 			uses, err = both[protocol.Brindle].WithOwnEnds(ctx, uses)
 		}
+		var payers []RowPayer
+		if err == nil {
+			payers, err = rowPayers(ctx, source, orders, func(i int) common.Hash { return uses[i].Hash })
+		}
+		if err == nil && payers != nil {
+			err = source.AddFillFees(ctx, uses)
+		}
+		anywhere := slices.Clone(uses)
+		if err == nil && slices.ContainsFunc(orders, func(o Order) bool { return !o.ThisRouteOnly }) {
+			err = c.AddElsewhere(ctx, source, anywhere)
+		}
 		if err != nil {
 			return Review{}, err
 		}
 		j, verdicts := judgement{conditions: found}, make([]Verdict, len(orders))
 		for i, order := range orders {
-			if uses[i].IsUsed() {
-				verdicts[i] = usedVerdict(uses[i].Use)
+			if anywhere[i].IsUsed() {
+				verdicts[i] = usedVerdict(anywhere[i].Use)
+			} else if paid := rowVerdict(payers, i); paid.Err != nil {
+				verdicts[i] = paid
 			} else if obstacle, err := j.checkAlone(order); err != nil {
 				verdicts[i] = Verdict{Obstacle: obstacle, Err: reading.ReasonOf(err)}
 			}
 		}
-		review := Review{verdicts, make([]*transfer.Transfer, len(orders)), both.AsOf()}
+		review := Review{verdicts, make([]*transfer.Transfer, len(orders)), payers, both.AsOf()}
 		transfers, err := c.TransfersOf(ctx, both, orders[0].Direction, uses)
 		type origin struct {
 			reading.OwnRef
@@ -82,5 +98,5 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 }
 
 func usedVerdict(use reading.Use) Verdict {
-	return Verdict{ReferenceUsed, &reading.UsedError{Uses: []reading.Use{use}}, &use}
+	return Verdict{Obstacle: ReferenceUsed, Err: &reading.UsedError{Uses: []reading.Use{use}}, Use: &use}
 }

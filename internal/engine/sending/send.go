@@ -20,6 +20,10 @@ import (
 // ownAuthorizationLife is how long a transaction of Send may wait for a block before the contract refuses it.
 const ownAuthorizationLife = time.Hour
 
+// ownSignature stands in the owner's own call. The ends do not verify it there. But with any signature they require the last repair,
+// so a transaction that a deep reorg has dropped cannot pay again after one.
+var ownSignature = []byte{0}
+
 // Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
 type Sent struct {
 	Tx common.Hash `json:"tx"`
@@ -68,14 +72,18 @@ func (c *Client) Send(ctx context.Context, key reading.Key, order Order) (Sent, 
 }
 
 func (c *Client) send(ctx context.Context, key reading.Key, order Order, willWait bool) (Sent, error) {
-	if err := order.validate(c.Deployment); err != nil {
+	if order.IsRow { // Only a batch uses up rows.
+		return c.sendBatch(ctx, key, []Order{order}, willWait)
+	}
+	if err := c.validateOwn(order); err != nil {
 		return Sent{}, err
 	}
-	p := &payment{from: key.Address(), orders: []Order{order}, willWait: willWait}
+	p := &payment{from: key.Address(), orders: []Order{order.asSent()}, willWait: willWait}
 	allowance := c.newDraw(order.Direction, p.from, order.Amount)
 	defer allowance.end()
 	return c.sendOnce(ctx, key, p, func(at *reading.View, state reading.LedgerState) (step, error) {
-		a := newAuthorization(p, at.Head, state, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
+		a := c.unsigned(p).validAt(at, state, p, ownAuthorizationLife)
+		a.Signature = ownSignature
 		held, err := at.FundsOf(ctx, a.From)
 		if err != nil {
 			return step{}, err
@@ -100,7 +108,7 @@ type payment struct {
 	found    []reading.Claim // for each order, at the last look
 }
 
-// IsUsed reports whether any of the references has been used.
+// isUsed reports whether any of the references has been used.
 func (p *payment) isUsed(ctx context.Context, at *reading.View) (_ bool, err error) {
 	asked := make([]reading.Claim, len(p.orders))
 	for i, order := range p.orders {
@@ -108,15 +116,22 @@ func (p *payment) isUsed(ctx context.Context, at *reading.View) (_ bool, err err
 	}
 	var others []reading.Inquiry
 	if p.found == nil {
-		others = append(others, at.FundsAhead(ctx, p.from))
+		others = append(others, at.FundsAhead(ctx, p.from), at.FeaturesAhead(ctx))
 	}
-	p.found, err = at.LookUp(ctx, asked, others...)
+	if p.found, err = at.LookUp(ctx, asked, others...); err == nil && p.orders[0].IsRow {
+		err = at.AddFillFees(ctx, p.found)
+	}
 	return slices.ContainsFunc(p.found, reading.Claim.IsUsed), err
 }
 
 // sendOnce sends a payment until one of its references is used. next is called at a block where none is, and returns an
 // approval or the calldata of the payment.
 func (c *Client) sendOnce(ctx context.Context, payer reading.Key, p *payment, next func(*reading.View, reading.LedgerState) (step, error)) (Sent, error) {
+	release, err := c.hold(p)
+	if err != nil {
+		return Sent{}, err
+	}
+	defer release()
 	source, admitted, isSpendable := c.Source(p.orders[0].Direction), false, false
 	var trouble error
 	var epoch uint64 // of the admission, which does not outlast a repair
@@ -133,6 +148,9 @@ func (c *Client) sendOnce(ctx context.Context, payer reading.Key, p *payment, ne
 			}
 			state, err := at.State(ctx)
 			if err == nil && (!admitted || state.Epoch != epoch) {
+				if empty, err := c.stepBehindEarlier(ctx, at, accountOf(payer).Key, p); empty.isEmpty || err != nil {
+					return empty, err
+				}
 				err = c.preflight(ctx, at, p)
 				admitted, epoch = err == nil, state.Epoch
 			}
@@ -181,7 +199,7 @@ func feesOf(s reading.LedgerState, orders []Order) *big.Int {
 	return fees
 }
 
-// resultOf explains a look at which IsUsed returned true. ours are the transactions that this call sent.
+// resultOf explains a look at which isUsed returned true. ours are the transactions that this call sent.
 //
 // A refusal makes its caller give up an order or rename it, so it needs uses that are final. Until then the error is ErrNotFinal.
 func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, ours []common.Hash) (sent Sent, _ error) {
@@ -189,7 +207,7 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, our
 	isWhole := true // One transaction has paid exactly as all the orders say.
 	for i, one := range p.found {
 		paid := one.Payment
-		one.Conflict = paid != nil && (paid.To != p.orders[i].To || paid.Amount != p.orders[i].Amount || paid.Instant || paid.Spelling != "")
+		one.Conflict = paid != nil && !c.pays(paid, p.orders[i])
 		if isWhole = isWhole && paid != nil && !one.Conflict && paid.Tx == p.found[0].Payment.Tx; one.IsUsed() {
 			used = append(used, one)
 		}

@@ -64,7 +64,15 @@ func (c *Client) checkOwnAddress(ctx context.Context, source *reading.View, call
 	if _, isDelegated := types.ParseDelegation(code); isDelegated && !(isSender && source.IsAlone) || len(code) == 0 && !isSender {
 		return isDelegated, nil
 	}
-	destination, err := c.Destination(orders[0].Direction).LookAnyway(ctx)
+	paidOn := c.Destination(orders[0].Direction)
+	if orders[0].Onward != "" {
+		last, err := c.On(orders[0].Onward)
+		if err != nil {
+			return false, reading.Refuse("%s is a contract that pays its own address, and %w", from, err)
+		}
+		paidOn = last.Ledgers[protocol.Brindle]
+	}
+	destination, err := paidOn.LookAnyway(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -25,10 +25,7 @@ func (s standing) isUnused(number uint64) bool {
 // a node one read of its disk for a sender, where a look-up and ReadFunds cost four.
 func readStandings(ctx context.Context, v *reading.View, orders []*submitted) error {
 	var questions []bridge.Question
-	var spenders []common.Address
-	if v.MintsIssuersToken(v.Side) {
-		spenders = v.Spenders()
-	}
+	spenders := v.Spenders()
 	first := map[common.Address]int{}
 	for _, o := range orders {
 		if _, isAsked := first[o.From]; isAsked || o.compact == nil {

@@ -32,8 +32,9 @@ type Result struct {
 func (c *Client) SubmitBatch(ctx context.Context, payer reading.Key, orders []Authorization) []Result {
 	results, valid := make([]Result, len(orders)), make([]*submitted, 0, len(orders))
 	for i, a := range orders {
-		if results[i].Err = a.validate(c.Deployment); results[i].Err == nil {
-			valid = append(valid, &submitted{Authorization: a, result: &results[i], compact: c.compactForm(a, false)})
+		if results[i].Err = a.validateIn(c.Network, c.Route); results[i].Err == nil {
+			o := c.newSubmitted(a, false)
+			o.result, valid = &results[i], append(valid, o)
 		}
 	}
 	sortByTurn(valid)
@@ -63,34 +64,18 @@ func sortByTurn(orders []*submitted) {
 	})
 }
 
-// pack divides orders among transactions.
-func (c *Client) pack(orders []*submitted) (parts [][]*submitted) {
-	var compact []*submitted
-	var others [len(protocol.Sides)][]*submitted
-	for _, o := range orders {
-		if side := o.Direction.Source(); o.compact == nil {
-			others[side] = append(others[side], o)
-		} else {
-			compact = append(compact, o)
-		}
-	}
-	for _, alike := range others {
-		parts = slices.AppendSeq(parts, slices.Chunk(alike, maxSponsored))
-	}
-	return slices.AppendSeq(parts, slices.Chunk(compact, maxSignedBurns(c.Ledgers[protocol.Brindle])))
-}
-
 var errNoOrderLeft = errors.New("no order is left")
 
 // submitted is an order of SubmitBatch.
 type submitted struct {
 	Authorization
-	compact []byte // its form for burnSigned, if it has one
+	compact []byte // its signature in 64 bytes, if its key has signed it and it can go by burnSigned or burnPacked
 	result  *Result
 
 	found      reading.Claim // at the last look that succeeded
 	standing   *standing     // if it has been read at the block of its admission
 	isAdmitted bool
+	isBeyond   bool            // Its number is beyond its window, until the orders before it in its transaction have moved that.
 	hasRoom    bool            // A capRoom has counted it.
 	spare      protocol.Amount // what its sender had left after it, when it was admitted
 	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.
@@ -101,7 +86,7 @@ type submitted struct {
 	nonce      uint64   // the last of them
 }
 
-// submission is the orders of one transaction of SubmitBatch. Either all have a compact form or none has.
+// submission is the orders of one transaction of SubmitBatch. They have one carrier.
 type submission struct {
 	client *Client
 	payer  reading.Key
@@ -174,10 +159,10 @@ func (s *submission) next(ctx context.Context, at *reading.View) (step, error) {
 		return step{}, cmp.Or(err, reading.Refuse("%w", errNoOrderLeft))
 	}
 	open = fittingBlock(at, open)
-	carrying := s.client.carrying(at, state, open)
+	carrying := s.client.carrying(at, state, open, open[0].carrier().method)
 	carrying.isFirst = !slices.ContainsFunc(open, func(o *submitted) bool { return o.sends > 0 })
 	if open[0].isTried && open[0].compact != nil && at.Token == at.Custodian { // An estimate would have the nodes recover every signature many times.
-		carrying.runGas = uint64(len(open))*gasPerSignedBurn + gasAroundSignedBurns
+		carrying.runGas = uint64(len(open))*open[0].compactGas(true) + gasAroundSignedBurns
 	}
 	for _, o := range s.orders {
 		o.isTried = false
@@ -190,6 +175,13 @@ func (s *submission) next(ctx context.Context, at *reading.View) (step, error) {
 		}
 	}
 	return carrying, nil
+}
+
+// alone returns the call of a submission's one order, or its refusal.
+func (s *submission) alone(ctx context.Context, at *reading.View) (step, error) {
+	next, err := s.next(ctx, at)
+	next.isFirst = false // The caller's earlier transactions had the same order.
+	return next, cmp.Or(s.orders[0].refusal, err)
 }
 
 // admit makes the checks of Submit, once for each order. An order that passes them uses up its sender's funds.
@@ -215,27 +207,28 @@ func (s *submission) admit(ctx context.Context, at *reading.View, state reading.
 			found.funds[o.From] = o.standing.Funds
 		}
 		held := found.funds[o.From]
+		held.Allowed = maps.Clone(held.Allowed) // The view keeps a lone sender's.
 		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.judge(o.From, o.Order))
 		if err != nil {
 			o.obstacle, _ = (&judgement{conditions: new(*found), from: o.From, left: held.Balance}).admit(o.Order)
 		}
 		number, isInWindow := o.windowNumber()
-		if first, isKnown := lowest[o.From]; err == nil && isKnown && isInWindow {
+		if first, isKnown := lowest[o.From]; err == nil && isKnown && isInWindow && !o.isBeyond {
 			err = checkWindowSpan(first, number)
 		}
-		if err == nil && o.compact != nil {
-			err = o.checkCompact(at, state, held)
+		if err == nil {
+			err = s.checkCarrier(ctx, at, state, o, held)
 		}
-		o.spare = held.Balance - min(held.Balance, o.Amount)
+		o.spare = held.Balance - min(held.Balance, o.taken())
 		// A sender that pays itself without having shown a key may yet get code, so it is checked again.
 		if o.isAdmitted = o.compact != nil || o.To != o.From; err == nil && !o.isAdmitted && held.HasCode {
 			o.isAdmitted, err = s.client.checkOwnAddress(ctx, at, accountOf(s.payer), o.From, o.Order)
 		}
 		// SECURITY: only a compact order's signature has been verified, and a forged order must not crowd out a true one.
 		if o.refusal = err; err == nil && o.compact != nil {
-			held.Balance -= o.Amount
+			held.Balance -= o.taken()
 			for spender := range held.Allowed {
-				held.Allowed[spender] -= o.Amount
+				held.Allowed[spender] -= min(held.Allowed[spender], o.taken())
 			}
 			found.funds[o.From] = held
 			if _, isKnown := lowest[o.From]; !isKnown {
@@ -248,12 +241,19 @@ func (s *submission) admit(ctx context.Context, at *reading.View, state reading.
 
 // refuseFailing makes a trial run. For each order that it shows to fail, a trial of that order alone gives the reason.
 func (s *submission) refuseFailing(ctx context.Context, at *reading.View, state reading.LedgerState) error {
-	try := func(ctx context.Context, call Call) ([]byte, error) {
-		return at.RPC.Call(ctx, ethereum.CallMsg{From: s.payer.Address(), To: &call.To, Value: call.Value, Data: call.Data}, at.Head.Hash)
+	try := func(ctx context.Context, from common.Address, call Call) ([]byte, error) {
+		return at.RPC.Call(ctx, ethereum.CallMsg{From: from, To: &call.To, Value: call.Value, Data: call.Data}, at.Head.Hash)
 	}
 	open := s.open()
-	output, err := try(ctx, s.client.carrying(at, state, open).Call)
-	if ethrpc.IsRevert(err) {
+	by := open[0].carrier().method
+	if by == byDepositPacked { // It would only count the orders that it made, and the Sponsor contract names them.
+		by = bySponsor
+	}
+	output, err := try(ctx, s.payer.Address(), s.client.carrying(at, state, open, by).Call)
+	if ethrpc.IsRevert(err) && by == byItself {
+		open[0].refusal = reading.Doubted(rejection(at, err), at.Behind)
+		return nil
+	} else if ethrpc.IsRevert(err) {
 		return rejection(at, err)
 	} else if err != nil {
 		return err
@@ -263,8 +263,19 @@ func (s *submission) refuseFailing(ctx context.Context, at *reading.View, state 
 		return errors.Join(err, bridge.ErrOtherContract)
 	}
 	_, err = ethrpc.Each(ctx, at.RPC, len(failing), func(ctx context.Context, i int) (none struct{}, _ error) {
-		o := failing[i]
-		switch _, err := try(ctx, Call{state.Contracts.Endpoint, state.Fee(o.Amount), s.client.authorizedStep(o.Authorization).Data}); {
+		o, from := failing[i], s.payer.Address()
+		single := Call{state.Contracts.Endpoint, state.Fee(o.Amount), s.client.authorizedStep(o.Authorization).Data}
+		if o.Form == Packed && single.Value.Sign() == 0 { // Only its owner's own call could say why it fails, and the owner may have no coin.
+			own := o.Authorization
+			own.Submitter = common.Address{}
+			from, single.Data = o.From, s.client.authorizedStep(own).Data
+		} else if o.Form == Packed {
+			single = s.client.carrying(at, state, failing[i:i+1], by).Call
+		}
+		output, err := try(ctx, from, single)
+		switch isPassedOver := err == nil && o.Form == Packed && len(output) > 0 && reading.AmountOf(output) == 0; {
+		case isPassedOver:
+			o.refusal = refuseAt(at, "%s would pass it over, as it does if the number is more than %d ahead of its window", at.Title, reading.WindowSize)
 		case err == nil && !areCertain:
 			return none, nil
 		case err == nil:

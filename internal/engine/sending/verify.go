@@ -1,8 +1,6 @@
 package sending
 
 import (
-	"math"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -12,9 +10,6 @@ import (
 )
 
 // The checks in this file need no node, so a service can make them before it takes an order from a stranger.
-
-// gasPerSignedBurn is a little over what a burn takes in a batch of burnSigned.
-const gasPerSignedBurn = 20_000
 
 // CheckRecipient refuses the zero address and the contracts that the deployment file names. Sending refuses the bridge's others.
 func CheckRecipient(d protocol.Deployment, to common.Address) error {
@@ -26,6 +21,19 @@ func CheckRecipient(d protocol.Deployment, to common.Address) error {
 
 // CheckOrder refuses an order that is invalid regardless of the ledgers' state.
 func CheckOrder(d protocol.Deployment, order Order) error { return reading.ReasonOf(order.validate(d)) }
+
+// CheckRecipientIn is CheckRecipient for the contracts of every route.
+func CheckRecipientIn(network protocol.Network, to common.Address) error {
+	if isDeadEnd(network, to) {
+		return reading.ReasonOf(refuseDeadEnd(to))
+	}
+	return nil
+}
+
+// CheckSigned is CheckOrder for a signed order on one route of a network. It also refuses fields that the order's Form does not sign.
+func CheckSigned(network protocol.Network, route protocol.Route, a Authorization) error {
+	return reading.ReasonOf(a.validateIn(network, route))
+}
 
 // IsSignedByKey reports whether the key of From made the Signature. That is never so if From is a contract.
 func (a Authorization) IsSignedByKey(d protocol.Deployment) bool {
@@ -43,14 +51,8 @@ func (a Authorization) FitsBatch() bool {
 
 // SponsoredGas is the gas to budget for an order in a batch.
 func (a Authorization) SponsoredGas(isSignedByKey bool) uint64 {
-	if isSignedByKey && a.suitsBurnSigned() {
-		return gasPerSignedBurn
+	if isSignedByKey && a.isCompactable() {
+		return a.compactGas(true)
 	}
 	return gasPerSponsored + gasAroundSponsored
-}
-
-// suitsBurnSigned reports whether the order is a burn with a number of its window, whose values fit the compact form.
-func (a Authorization) suitsBurnSigned() bool {
-	number, isInWindow := a.windowNumber()
-	return isInWindow && number <= math.MaxUint32 && a.ValidBefore < 1<<40 && !a.namesOldBatches()
 }

@@ -1,0 +1,93 @@
+package sending
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/protocol"
+)
+
+// MaxRows is the most rows of a payroll in one batch.
+const MaxRows = 250
+
+// gasPerRow is the most that a row takes besides its text.
+const gasPerRow = 24_500
+
+// RowPayer is who has paid a payroll's row, and in which block of its source. Both are zero if nobody has.
+// The row stays used if that deposit is refunded.
+type RowPayer struct {
+	Account common.Address
+	Block   uint64
+}
+
+// RowPaidError comes with the refusal of a row that another account has paid. A reorg can still undo that payment.
+type RowPaidError struct{ RowPayer }
+
+func (e *RowPaidError) Error() string {
+	return fmt.Sprintf("%s has paid this row of a payroll, in block %d", e.Account, e.Block)
+}
+
+// Has reports whether the route's contracts have a feature for the transfers of a direction.
+func (c *Client) Has(ctx context.Context, direction protocol.Direction, feature bridge.Feature) (bool, error) {
+	at, err := c.Source(direction).LookCurrent(ctx)
+	if err != nil {
+		return false, err
+	}
+	features, err := at.Features(ctx)
+	return features.Has(feature), err
+}
+
+// rowPayers returns the payer of each order that is a row, given the text of each. It is nil if none is, or if the end has no rows.
+func rowPayers(ctx context.Context, at *reading.View, orders []Order, textOf func(int) common.Hash) ([]RowPayer, error) {
+	if !slices.ContainsFunc(orders, func(o Order) bool { return o.IsRow }) {
+		return nil, nil
+	}
+	features, err := at.Features(ctx)
+	if err != nil || !features.Has(bridge.PayrollRows) {
+		return nil, err
+	}
+	const rowsPerCall = 1_000
+	payers := make([]RowPayer, len(orders))
+	_, err = ethrpc.Each(ctx, at.RPC, (len(orders)-1)/rowsPerCall+1, func(ctx context.Context, call int) (none struct{}, _ error) {
+		first, end := call*rowsPerCall, min((call+1)*rowsPerCall, len(orders))
+		var texts, payments []byte
+		for i := first; i < end; i++ {
+			texts, payments = append(texts, textOf(i).Bytes()...), protocol.AppendPayment(payments, orders[i].To, min(orders[i].least(), protocol.MaxAmount))
+		}
+		found, err := bridge.View(ctx, at.RPC, features.Parts.Rows, at.Head.Hash, bridge.Rows.PackPayersOf(texts, payments), bridge.Rows.UnpackPayersOf)
+		if err == nil && len(found) != end-first {
+			err = fmt.Errorf("%s does not say who has paid the rows; %w", features.Parts.Rows, bridge.ErrOtherContract)
+		}
+		for i := first; err == nil && i < end; i++ {
+			if orders[i].IsRow {
+				payers[i] = RowPayer{found[i-first].Account, found[i-first].BlockNumber}
+			}
+		}
+		return none, err
+	})
+	return payers, at.Named(err)
+}
+
+// rowVerdict returns the verdict on an order whose row is paid, and otherwise the zero one.
+func rowVerdict(payers []RowPayer, index int) Verdict {
+	if payers == nil || payers[index] == (RowPayer{}) {
+		return Verdict{}
+	}
+	return Verdict{Obstacle: RowPaid, Err: &RowPaidError{payers[index]}, Payer: payers[index]}
+}
+
+func checkRowsUnpaid(ctx context.Context, found *conditions, orders []Order) error {
+	payers, err := rowPayers(ctx, found.Source, orders, func(i int) common.Hash { return orders[i].Ref() })
+	for i := 0; err == nil && i < len(payers); i++ {
+		if paid := rowVerdict(payers, i).Err; paid != nil {
+			return found.dated(blame(orders, i, paid))
+		}
+	}
+	return err
+}
