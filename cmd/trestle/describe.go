@@ -159,22 +159,6 @@ func describeUses(d protocol.Deployment, found client.Uses) string {
 	return text.String() + describeAsOf(d, found.AsOf)
 }
 
-func describeBalance(d protocol.Deployment, b client.Balance) string {
-	text := b.Address.String() + "\n"
-	for side, held := range []client.Holding{b.Ashgrove, b.Brindle} {
-		side := protocol.Side(side)
-		text += fmt.Sprintf("  %-8s  %s %s, and %s coin for gas\n", d.Name(side), held.Tokens, d.TokenName(side), coins(held.CoinWei))
-	}
-	if b.Owed > 0 {
-		text += fmt.Sprintf("  owed      %s %s, which the Escrow keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
-	}
-	if b.Worth != nil {
-		text += fmt.Sprintf("The bridge is winding down, so its %s and what it is owed would pay %s %s in all.\n",
-			d.TokenName(protocol.Brindle), *b.Worth, d.TokenName(protocol.Ashgrove))
-	}
-	return text + describeAsOf(d, b.AsOf)
-}
-
 func coins(wei *big.Int) string {
 	text := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether)).FloatString(6)
 	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")

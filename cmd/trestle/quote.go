@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
 )
 
 // quote prints what would become of an order. The sender is the file's key, unless that is in a hardware module: a quote
@@ -22,5 +25,24 @@ func (w *wallet) quote(ctx context.Context, order client.Order) error {
 	if err != nil {
 		return err
 	}
-	return w.result(quote, describeQuote(w.file.Deployment, quote))
+	return w.result(quote, describeFast(quote.Fast)+describeOnward(w.file.Deployment, order)+describeQuote(w.file.Deployment, quote))
+}
+
+func describeFast(q *client.FastQuote) string {
+	if q == nil {
+		return ""
+	}
+	lately := "No deposit like it has been offered lately"
+	if q.Offered > 0 {
+		lately = fmt.Sprintf("Fillers have paid %d of the last %d like it", q.Filled, q.Offered)
+	}
+	return fmt.Sprintf("A filler keeps %s, and the recipient gets %s. If nobody fills it, %s arrives in about %s.\n%s, so expect to wait about %s after its block.\n",
+		q.Fee, q.Received, q.Fee+q.Received, time.Duration(q.UnfilledSeconds)*time.Second, lately, time.Duration(q.WaitSeconds)*time.Second)
+}
+
+func describeOnward(d protocol.Deployment, order client.Order) string {
+	if order.Onward == "" {
+		return ""
+	}
+	return fmt.Sprintf("It goes to %s as a burn, and from there to %s as a deposit, which waits again. The rest is about the burn.\n", d.Name(protocol.Ashgrove), order.Onward)
 }

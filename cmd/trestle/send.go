@@ -24,22 +24,58 @@ func depositCommand() *cobra.Command {
 	command := s.command("deposit", "Lock dollars, and mint backed tokens on the other chain")
 	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time, or in 26h if that is less (default 1h)")
 	command.Flags().BoolVar(&s.order.IgnoreQueue, "ignore-queue", false, "send it even if the queue ahead of it is expected to outlast its lifetime")
+	command.Flags().BoolVar(&s.order.Fast, "fast", false, "offer a fee to whoever pays the recipient at once; if nobody does, all of it arrives at the usual time")
+	command.Flags().Uint16Var(&s.order.FillFeeBps, "fill-fee-bps", 0,
+		fmt.Sprintf("the fee of --fast, in `N` ten-thousandths of the amount, up to %d (default %d)", client.MaxFillFeeBps, client.DefaultFillFeeBps))
+	command.PreRunE = func(command *cobra.Command, _ []string) error { // A deposit's last ledger is its route's.
+		if route := command.Flags().Lookup("route"); s.to.ledger != "" && route.Changed && !strings.EqualFold(route.Value.String(), s.to.ledger) {
+			return usageError(errors.New("--route and --to name two ledgers, and a deposit goes to one"))
+		} else if s.to.ledger != "" {
+			return command.Flags().Set("route", s.to.ledger)
+		}
+		return nil
+	}
 	return command
 }
 
 func burnCommand() *cobra.Command {
 	s := &sendCommand{order: client.Order{Direction: protocol.Payouts}}
-	return s.command("burn", "Burn backed tokens, and release dollars on the other chain")
+	command := s.command("burn", "Burn backed tokens, and release dollars on the home ledger or go on to another")
+	command.Flags().StringVar(&s.refundTo, "refund-to", "", "the `address` that gets dollars on the home ledger if it cannot go on (default your own)")
+	return command
 }
 
 // sendCommand is a deposit or a burn, as the flags describe it.
 type sendCommand struct {
-	order      client.Order
-	to, number string
-	series     []string
-	quote      bool
+	order            client.Order
+	to               payee
+	refundTo, number string
+	series           []string
+	quote            bool
 	waitFlags
 }
+
+// payee is the flag --to, which gives a recipient, a ledger's name, or both as NAME:ADDRESS or by being repeated.
+type payee struct{ ledger, address string }
+
+var ledgerAndAddress = regexp.MustCompile(`(?s)^(?:([A-Za-z][A-Za-z0-9-]{0,31})(?:$|:(.+))|(.*))$`)
+
+// Set implements pflag.Value.
+func (p *payee) Set(text string) error {
+	parts := ledgerAndAddress.FindStringSubmatch(text)
+	ledger, address := parts[1], parts[2]+parts[3]
+	if text == "" || ledger != "" && p.ledger != "" || address != "" && p.address != "" {
+		return errors.New("give one recipient, one ledger's name, or one of each")
+	}
+	p.ledger, p.address = p.ledger+ledger, p.address+address
+	return nil
+}
+
+// String implements pflag.Value.
+func (p *payee) String() string { return strings.Trim(p.ledger+":"+p.address, ":") }
+
+// Type implements pflag.Value.
+func (*payee) Type() string { return "address" }
 
 // payment is the result of a deposit or a burn.
 type payment struct {
@@ -61,12 +97,13 @@ for a reference that another program has sent or is still sending, alone or in a
 		Args: cobra.ExactArgs(1),
 	}, s.run)
 	flags := command.Flags()
-	flags.StringVar(&s.to, "to", "", "the recipient's `address` (default your own)")
+	flags.Var(&s.to, "to", "the recipient's `address` (default your own), the name of the ledger on which it is paid, or NAME:ADDRESS")
 	flags.StringVar(&s.order.Reference, "ref", "", "your own name for this payment, such as an invoice number (default a random one)")
 	flags.StringVar(&s.number, "number", "", "your own number `N` for this payment, which costs less gas than a --ref")
 	flags.StringArrayVar(&s.series, "series", nil, seriesUsage)
 	command.MarkFlagsMutuallyExclusive("ref", "number")
 	registerNewSince(flags, &s.order.NewSince, "the payment")
+	flags.BoolVar(&s.order.ThisRouteOnly, "this-route-only", false, "say that the --ref was never sent on another route, so that no other is asked")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return withReplacePending(command)
@@ -89,12 +126,14 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 	if order.Amount, err = protocol.ParseAmount(args[0]); err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
-	if s.to != "" {
-		if order.To, err = protocol.ParseAddress(s.to); err != nil {
-			return fmt.Errorf("%w: %w", client.ErrRefused, err)
-		} else if order.To == (common.Address{}) { // A quote would take it for no recipient.
-			return fmt.Errorf("%w: --to is the zero address, so nobody could spend what it got", client.ErrRefused)
-		}
+	if order.To, err = parsePayee("--to", s.to.address); err != nil {
+		return err
+	}
+	if order.RefundTo, err = parsePayee("--refund-to", s.refundTo); err != nil {
+		return err
+	}
+	if order.Direction == protocol.Payouts && s.to.ledger != "" && !strings.EqualFold(s.to.ledger, w.Route().Home) {
+		order.Onward = s.to.ledger
 	}
 	series, err := seriesOf(s.series, s.number != "")
 	if err == nil && s.number != "" {
@@ -110,15 +149,21 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
-	if s.to == "" {
+	if s.to.address == "" {
 		order.To = key.Address()
 	}
 	if order.Reference == "" && s.number == "" {
-		order.Reference, order.NewSince = strings.ToLower(rand.Text()), time.Now()
+		order.Reference, order.NewSince, order.ThisRouteOnly = strings.ToLower(rand.Text()), time.Now(), true
 	}
 
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.
-	w.say("%s to %s, with %s", order.Amount, order.To, refFlag(order))
+	var where string
+	if order.Onward != "" {
+		where = " on " + order.Onward
+	} else if len(w.file.Network) > 1 {
+		where = " on " + w.Route().Ledger(order.Direction.Destination())
+	}
+	w.say("%s to %s%s, with %s", order.Amount, order.To, where, refFlag(order))
 	sent, paid, err := s.pay(ctx, w, w.Client, key, order)
 	switch {
 	case errors.Is(err, client.ErrRefused):
@@ -134,6 +179,19 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 		return err
 	}
 	return s.verdict(paid)
+}
+
+// parsePayee returns zero for a flag that is not given.
+func parsePayee(flag, text string) (address common.Address, err error) {
+	if text == "" {
+		return address, nil
+	}
+	if address, err = protocol.ParseAddress(text); err != nil {
+		return address, fmt.Errorf("%w: %w", client.ErrRefused, err)
+	} else if address == (common.Address{}) { // It would pass for none.
+		return address, fmt.Errorf("%w: %s is the zero address, so nobody could spend what it got", client.ErrRefused, flag)
+	}
+	return address, nil
 }
 
 var plainWord = regexp.MustCompile(`^[\w./:-]+$`)

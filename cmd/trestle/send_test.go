@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -113,8 +114,24 @@ func TestAKeystoreThatWillNotOpenIsAMistakeInTheFile(t *testing.T) {
 }
 
 func TestAQuoteToTheZeroAddressIsRefused(t *testing.T) {
-	s := sendCommand{to: common.Address{}.Hex(), quote: true}
+	s := sendCommand{to: payee{address: common.Address{}.Hex()}, quote: true}
 	if err := s.run(t.Context(), &wallet{}, []string{"5"}); exitCode(err) != 2 || !strings.Contains(err.Error(), "zero address") {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestToTakesARecipientALedgerOrBoth(t *testing.T) {
+	for given, want := range map[string]string{
+		"0x12": ":0x12", "cedar": "cedar:", "cedar:0x12": "cedar:0x12", "0x12 cedar": "cedar:0x12", "bob.eth": ":bob.eth", "cedar:": ":cedar:",
+		"cedar base": "refused", "0x12 cedar:0x34": "refused", "": "refused",
+	} {
+		var to payee
+		var err error
+		for text := range strings.SplitSeq(given, " ") {
+			err = errors.Join(err, to.Set(text))
+		}
+		if got := to.ledger + ":" + to.address; err == nil && got != want || err != nil && want != "refused" {
+			t.Errorf("%q gives %q: %v", given, got, err)
+		}
 	}
 }

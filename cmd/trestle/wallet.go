@@ -114,6 +114,9 @@ func (w *wallet) say(format string, args ...any) {
 
 // warn says what a sender may not expect of a payment that is about to be sent.
 func (w *wallet) warn(quote client.Quote) {
+	if fast := quote.Fast; fast != nil {
+		w.say("a filler that pays it at once keeps %s, and the recipient gets %s", fast.Fee, fast.Received)
+	}
 	for _, warning := range warningsOf(quote) {
 		w.say("%s", warning)
 	}

@@ -42,6 +42,7 @@ type Reader struct {
 	seen   transfer.MinBlock // the blocks of this client's payments, and those that Await has seen
 
 	shared *connections
+	homes  sync.Map // a *Ledger by the name of each other route
 }
 
 // Ledger is one ledger's contracts and nodes.
@@ -85,10 +86,7 @@ func OpenWith(config Config, dial Dial) (*Reader, error) {
 	config.Ashgrove = config.Ashgrove.withDefaults()
 	shared := &connections{dial: dial, readers: map[string]*Reader{}}
 	shared.closed, shared.stop = context.WithCancel(context.Background())
-	home := shared.connect(config.Deployment.Ashgrove.ChainID, config.Ashgrove)
-	for _, route := range config.Network {
-		shared.homes = append(shared.homes, home.with(route, protocol.Ashgrove, config.CacheDir))
-	}
+	shared.home = shared.connect(config.Deployment.Ashgrove.ChainID, config.Ashgrove)
 	return shared.readerFor(config, feeds), nil
 }
 

@@ -3,6 +3,7 @@ package reading
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -112,4 +113,19 @@ func (l *Ledger) HolderOf(answers [][]byte, spenders []common.Address) Funds {
 	}
 	f.IsBlacklisted = l.MintsIssuersToken(l.Side) && AmountOf(answers[1+len(spenders)]) != 0
 	return f
+}
+
+// DollarStop says how the dollar's issuer stops some senders' deposits, or is empty if it does not. Any other inquiries share its request.
+func (v *View) DollarStop(ctx context.Context, senders []common.Address, others ...Inquiry) (stop string, _ error) {
+	questions, stops := []bridge.Question{bridge.Word(v.Token, Token.PackPaused())}, []string{"has paused it"} // Not every token answers these.
+	for _, party := range append([]common.Address{v.Custodian}, senders...) {
+		questions, stops = append(questions, bridge.Word(v.Token, Token.PackIsBlacklisted(party))), append(stops, "has blacklisted "+party.Hex())
+	}
+	err := v.inquire(ctx, v.Head.Hash, append(others, Inquiry{questions, func(answers [][]byte) error {
+		if i := slices.IndexFunc(answers, func(answer []byte) bool { return AmountOf(answer) != 0 }); i >= 0 {
+			stop = "the dollar's issuer " + stops[i]
+		}
+		return nil
+	}})...)
+	return stop, v.Named(err)
 }

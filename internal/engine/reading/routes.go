@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"trestle.example/trestle/internal/chain/bridge"
@@ -81,7 +80,7 @@ type connections struct {
 	closed   context.Context
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
-	homes    []*Ledger // each route's end of the home ledger, through the same nodes
+	home     *Ledger // without contracts
 
 	mu      sync.Mutex
 	readers map[string]*Reader
@@ -130,7 +129,7 @@ func (s *connections) readerFor(config Config, feeds feed.Reader) *Reader {
 	if s.readers[route.Name] == nil {
 		config.Brindle = config.Brindle.withDefaults()
 		c := &Reader{Settings: config, Route: route, Network: config.Network, Deployment: route.Deployment, Feeds: feeds, shared: s}
-		c.Ledgers[protocol.Ashgrove] = c.Home(route.Name)
+		c.Ledgers[protocol.Ashgrove] = s.home.with(route, protocol.Ashgrove, config.CacheDir)
 		c.Ledgers[protocol.Brindle] = s.connect(route.Brindle.ChainID, config.Brindle).with(route, protocol.Brindle, config.CacheDir)
 		s.readers[route.Name] = c
 	}
@@ -138,8 +137,14 @@ func (s *connections) readerFor(config Config, feeds feed.Reader) *Reader {
 }
 
 // Home returns the home ledger with the contracts of a route of the Network. That needs no nodes of the route's destination.
-func (c *Reader) Home(route string) *Ledger {
-	return c.shared.homes[slices.IndexFunc(c.shared.homes, func(l *Ledger) bool { return l.Route == route })]
+func (c *Reader) Home(name string) *Ledger {
+	home := c.Ledgers[protocol.Ashgrove]
+	if name != c.Route.Name {
+		route, _ := c.Network.Route(name)
+		kept, _ := c.homes.LoadOrStore(name, home.with(route, protocol.Ashgrove, home.CacheDir))
+		home = kept.(*Ledger)
+	}
+	return home
 }
 
 // Signers returns the base URLs of the route's feeds.

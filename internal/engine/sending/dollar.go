@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -16,21 +15,9 @@ func checkDollar(ctx context.Context, v *reading.View, senders ...common.Address
 	if v.Side != protocol.Ashgrove {
 		return nil
 	}
-	accounts := append([]common.Address{v.Custodian}, senders...)
-	questions := []bridge.Question{bridge.Word(v.Token, reading.Token.PackPaused())} // Not every token answers these.
-	for _, account := range accounts {
-		questions = append(questions, bridge.Word(v.Token, reading.Token.PackIsBlacklisted(account)))
+	stop, err := v.DollarStop(ctx, senders)
+	if stop != "" {
+		return reading.Refuse("%s", stop)
 	}
-	answers, err := bridge.Bundle(ctx, v.RPC, v.Head.Hash, questions...)
-	if err != nil {
-		return v.Named(err)
-	} else if reading.AmountOf(answers[0]) != 0 {
-		return reading.Refuse("the dollar's issuer has paused it")
-	}
-	for i, account := range accounts {
-		if reading.AmountOf(answers[1+i]) != 0 {
-			return reading.Refuse("the dollar's issuer has blacklisted %s", account)
-		}
-	}
-	return nil
+	return err
 }

@@ -41,6 +41,13 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err := both.Behind(); err != nil {
 			return reading.Quote{}, err
 		}
+		var stop string // Send learns that from its trial run.
+		if home := both[protocol.Ashgrove]; order.Direction == protocol.Deposits {
+			var err error
+			if stop, err = home.DollarStop(ctx, senders, home.FeaturesAhead(ctx)); err != nil {
+				return reading.Quote{}, err
+			}
+		}
 		found, err := c.readConditions(ctx, both, senders, []Order{order})
 		if err != nil {
 			return reading.Quote{}, err
@@ -65,28 +72,12 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err == nil && quote.Fast != nil {
 			err = found.addFills(ctx, &quote, order)
 		}
-		if err == nil && order.Direction == protocol.Deposits && quote.Refusal == "" {
-			quote.Refusal, err = dollarStop(ctx, found.Source, senders)
+		if stop != "" && quote.Refusal == "" {
+			quote.Refusal = "the deposit would revert, because " + stop
 		}
 		quote.Fits = quote.Fits && quote.Refusal == ""
 		return quote, err
 	})
-}
-
-// dollarStop says how the dollar's issuer stops deposits, if it does. Send learns that from its simulation.
-func dollarStop(ctx context.Context, v *reading.View, senders []common.Address) (string, error) {
-	parties := append([]common.Address{v.Custodian}, senders...)
-	questions, stops := []bridge.Question{bridge.Word(v.Token, reading.Token.PackPaused())}, []string{"has paused it"}
-	for _, party := range parties {
-		questions, stops = append(questions, bridge.Word(v.Token, reading.Token.PackIsBlacklisted(party))), append(stops, "has blacklisted "+party.Hex())
-	}
-	answers, err := bridge.Bundle(ctx, v.RPC, v.Head.Hash, questions...)
-	for i, answer := range answers {
-		if reading.AmountOf(answer) != 0 {
-			return "the deposit would revert, because the dollar's issuer " + stops[i], nil
-		}
-	}
-	return "", v.Named(err)
 }
 
 func (c *conditions) quote(from common.Address, order Order) reading.Quote {

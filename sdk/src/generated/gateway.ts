@@ -270,13 +270,26 @@ export interface components {
             batches: Hex;
             bridge?: Hex;
             direction: string;
+            fast?: boolean;
+            fee?: string;
+            fee_to?: Hex;
+            /** Format: int64 */
+            fill_by?: number;
+            /** Format: int32 */
+            fill_fee_bps?: number;
+            form?: string;
             from: Hex;
             ignore_queue?: boolean;
             /** Format: int64 */
+            last_chain_id?: number;
+            /** Format: int64 */
             lifetime?: number;
             numbered?: components["schemas"]["Numbered"];
+            onward?: string;
             reference?: string;
+            refund_to?: Hex;
             signature: Hex;
+            submitter?: Hex;
             to: Hex;
             token_signature?: Hex;
             /** Format: int64 */
