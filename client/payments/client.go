@@ -147,6 +147,11 @@ func (c *Client) Cancel(ctx context.Context, id string) (Payment, error) {
 	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/" + url.PathEscape(id) + "/cancel"})
 }
 
+// Decide allows or denies a payment that the screening hook holds. It may be repeated. The error is AlreadyDecided if the payment has gone the other way.
+func (c *Client) Decide(ctx context.Context, id string, ruling Ruling) (Payment, error) {
+	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/" + url.PathEscape(id) + "/decision", body: ruling})
+}
+
 // Filter selects payments. Its zero value selects all.
 type Filter struct {
 	Route           string

@@ -17,6 +17,7 @@ const (
 	IdempotencyConflict Code = "idempotency_conflict" // 409: the key was used with another body
 	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has the order or the ledger_reference
 	NotCancellable      Code = "not_cancellable"      // 409
+	AlreadyDecided      Code = "already_decided"      // 409: a screening decision comes after the payment has gone the other way
 	NotBooked           Code = "not_booked"           // 409: the statement's period has no final block yet
 	PeriodPruned        Code = "period_pruned"        // 410: the statement's period begins before what is kept
 	PaymentPruned       Code = "payment_pruned"       // 410: the payment has ended, and is past the retention

@@ -15,7 +15,6 @@ type Screening struct {
 }
 
 // Candidate is a queued payment that is about to be sent. The hook may be asked about it more than once.
-// While other requests hang, that may be after it has been allowed and sent, and the decision is then ignored.
 type Candidate struct {
 	ID             string             `json:"id"`
 	IdempotencyKey string             `json:"idempotency_key"`
@@ -43,6 +42,12 @@ type Decision struct {
 	RetryAfter uint32 `json:"retry_after,omitempty"`
 }
 
+// Ruling is a decision that the company posts, after its hook has held a payment.
+type Ruling struct {
+	Action  Action `json:"action" enum:"allow,deny"`
+	Message string `json:"message,omitempty"` // It is shown in a denied payment's Reason.
+}
+
 // Action is a kind of Decision.
 type Action string
 
@@ -50,7 +55,7 @@ type Action string
 const (
 	Allow Action = "allow"
 	Deny  Action = "deny" // The payment fails.
-	Hold  Action = "hold" // The payment stays queued, and others go past it.
+	Hold  Action = "hold" // The payment stays queued, and others go past it, until Client.Decide or the next question.
 )
 
 // VerifyScreening is VerifyWebhook for a request to the screening hook.

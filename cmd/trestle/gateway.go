@@ -41,7 +41,7 @@ func apiKeyCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringSliceVar(&scopes, "scopes", nil, "what the key may do: some of pay, sponsor, read and cancel")
+	command.Flags().StringSliceVar(&scopes, "scopes", nil, "what the key may do: some of pay, sponsor, read, cancel and screen")
 	_ = command.MarkFlagRequired("scopes")
 	return command
 }

@@ -15,7 +15,7 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a gateway's SQLite database to a new file",
 		Long:  "It works while the gateway runs. It checks each page that it reads, and the copy has checksums too, which a copy by sqlite3 does not.",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, db *store.Store, args []string) (string, error) {
+	}, false, func(ctx context.Context, db *store.Store, args []string) (string, error) {
 		return fmt.Sprintf("Wrote %s.", args[0]), db.BackUp(ctx, args[0])
 	})
 }

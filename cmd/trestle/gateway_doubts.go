@@ -15,7 +15,7 @@ import (
 )
 
 func doubtsCommand() *cobra.Command {
-	var path string
+	var file gatewayFile
 	command := &cobra.Command{
 		Use:   "doubts",
 		Short: "List the payments that a deep reorg or a loss of data has left in doubt",
@@ -24,39 +24,40 @@ func doubtsCommand() *cobra.Command {
 		Example: "  trestle gateway doubts > doubts.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return withGateway(command, path, recovery.Config{}, func(config recovery.Config) error { return listDoubts(command, config) })
+			return file.with(command, recovery.Config{}, func(routes []recovery.Config) error { return listDoubts(command, routes) })
 		},
 	}
-	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
+	file.register(command, true)
 	return command
 }
 
-func listDoubts(command *cobra.Command, config recovery.Config) error {
-	out, count := sheet.NewWriter(config.Out), 0
-	err := out.Write([]string{"id", "decision", "status", "direction", "speed", "sender", "recipient", "amount", "idempotency_key", "reference", "ledgers_show", "why"})
-	if err == nil {
-		err = recovery.Doubts(command.Context(), config, func(d *recovery.Doubt) error {
+func listDoubts(command *cobra.Command, routes []recovery.Config) error {
+	out, count := sheet.NewWriter(command.OutOrStdout()), 0
+	err := out.Write([]string{"id", "decision", "status", "direction", "speed", "sender", "recipient", "amount", "idempotency_key", "reference", "ledgers_show", "why", "route"})
+	for _, route := range routes { // One whose ledger is down must not keep the others' off the list.
+		failure := recovery.Doubts(command.Context(), route, func(d *recovery.Doubt) error {
 			count++
 			return out.Write([]string{
 				d.ID, "", string(d.Status), string(d.Direction), string(d.Speed), d.Sender.Hex(), d.Recipient.Hex(), d.Amount.String(),
-				sheet.Text(d.IdempotencyKey), sheet.Text(d.Reference), d.Evidence(), d.Reason.Message,
+				sheet.Text(d.IdempotencyKey), sheet.Text(d.Reference), d.Evidence(), d.Reason.Message, d.Route,
 			})
 		})
+		books, unread := route.Store.Books(command.Context())
+		if unread == nil && !books.UncheckedUntil.IsZero() {
+			fmt.Fprintf(command.ErrOrStderr(), "WARNING: a reorg went deeper than the retention. Payments of the route %s that ended before %s were pruned, and cannot be listed.\n",
+				route.Client.Route.Name, books.UncheckedUntil.Format(time.RFC3339))
+		}
+		err = errors.Join(err, failure, unread)
 	}
 	if out.Flush(); err != nil || out.Error() != nil {
 		return fmt.Errorf("the list is not whole: %w", errors.Join(err, out.Error()))
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Payments in doubt: %d.\n", count)
-	books, err := config.Store.Books(command.Context())
-	if err == nil && !books.UncheckedUntil.IsZero() {
-		fmt.Fprintf(command.ErrOrStderr(), "WARNING: a reorg went deeper than the retention. Payments that ended before %s were pruned, and cannot be listed.\n",
-			books.UncheckedUntil.Format(time.RFC3339))
-	}
-	return err
+	return nil
 }
 
 func settleCommand() *cobra.Command {
-	var path string
+	var file gatewayFile
 	command := &cobra.Command{
 		Use:   "settle (FILE | ID DECISION)",
 		Short: "Say what became of payments that are in doubt",
@@ -77,10 +78,10 @@ func settleCommand() *cobra.Command {
 			if err != nil {
 				return usageError(err)
 			}
-			return withGateway(command, path, recovery.Config{}, func(config recovery.Config) error { return recovery.Settle(command.Context(), config, all) })
+			return file.with(command, recovery.Config{}, func(routes []recovery.Config) error { return recovery.Settle(command.Context(), all, routes...) })
 		},
 	}
-	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
+	file.register(command, true)
 	return command
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -18,7 +17,7 @@ func forgetWebhookCommand() *cobra.Command {
 		Short: "Stop keeping events for a retired webhook",
 		Long:  "The database keeps every event until each webhook that it has ever had has received it. Remove the webhook from every replica's file first.",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, db *store.Store, args []string) (string, error) {
+	}, false, func(ctx context.Context, db *store.Store, args []string) (string, error) {
 		return fmt.Sprintf("No events are kept for the webhook %q any more.", args[0]), db.ForgetWebhook(ctx, args[0])
 	})
 }
@@ -30,32 +29,10 @@ func forgetOldKeysCommand() *cobra.Command {
 		Long: "After an upgrade, the gateway reads those keys from the treasury's logs, and takes no new payment until it has them all. " +
 			"Run this only if you can get no node with those logs. A request whose key has not been read is then paid again if it is repeated.",
 		Args: cobra.NoArgs,
-	}, func(ctx context.Context, db *store.Store, _ []string) (_ string, err error) {
+	}, true, func(ctx context.Context, db *store.Store, _ []string) (_ string, err error) {
 		for _, side := range protocol.Sides {
 			err = errors.Join(err, db.SaveOldKeys(ctx, side, store.OldKeys{}, nil))
 		}
 		return "The gateway reads no more old keys. Repeat no request that was past the retention at the upgrade.", err
 	})
-}
-
-// onGatewayData makes a command change the gateway's database, and print what it has done.
-func onGatewayData(command *cobra.Command, change func(ctx context.Context, db *store.Store, args []string) (done string, _ error)) *cobra.Command {
-	path := command.Flags().String("config", "gateway.toml", "the TOML configuration `file`")
-	command.RunE = func(command *cobra.Command, args []string) error {
-		config, err := gateway.LoadConfig(*path)
-		if err != nil {
-			return err
-		}
-		opened, err := openGatewayData(command.Context(), config)
-		if err != nil {
-			return err
-		}
-		defer opened.Close()
-		done, err := change(command.Context(), opened.Store, args)
-		if err == nil {
-			fmt.Fprintln(command.OutOrStdout(), done)
-		}
-		return err
-	}
-	return command
 }

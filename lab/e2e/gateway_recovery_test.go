@@ -82,7 +82,7 @@ func (p *payroll) leads(replica network.Member) bool {
 	response, err := http.DefaultClient.Do(request)
 	p.must(err)
 	defer response.Body.Close()
-	return strings.Contains(string(must.Get(io.ReadAll(response.Body))), "\ntrestle_gateway_leader 1")
+	return strings.Contains(string(must.Get(io.ReadAll(response.Body))), `trestle_gateway_leader{route="brindle"} 1`)
 }
 
 // lose takes the database away while the leader is frozen and has batches in both mempools, and follows the runbook.

@@ -64,7 +64,8 @@ type page struct {
 }
 
 func newBookkeeper(c *company, start time.Time) *bookkeeper {
-	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, query: url.Values{"oldest_first": {"true"}, "limit": {"1000"}}}
+	query := url.Values{"oldest_first": {"true"}, "limit": {"1000"}, "route": {c.schedule.Scenario.RouteName()}}
+	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, query: query}
 }
 
 // reconcile returns once the ledgers are quiet and every payment is settled. After `patience` ends it reads each

@@ -150,6 +150,9 @@ func (c *company) body(r *request) []byte {
 	if r.chain == protocol.Brindle {
 		asked = payments.Request{Order: c.order(r)}
 	}
+	if route := c.schedule.Scenario; route.Route() > 0 {
+		asked.Route = route.RouteName()
+	}
 	body, err := json.Marshal(asked)
 	if err != nil {
 		panic(err) // every field is ours

@@ -35,8 +35,8 @@ type wiring struct {
 
 	exchanges   map[string]string // the address to listen on, by target
 	receivers   []Member          // the load's webhooks, by route
-	gatewayURLs [][]string        // by route
-	kmsPort     int               // zero without a KMS
+	gatewayURLs []string
+	kmsPort     int // zero without a KMS
 }
 
 // wire builds each config with the plan as that member's route sees it.
@@ -57,9 +57,8 @@ func (p *Plan) wire() *wiring {
 		w.Plan = p.On(m.Route)
 		w.configs[m.Name] = configBuilders[m.Role](w, m)
 	}
-	for _, w.Plan = range p.Routes() {
-		w.gatewayURLs = append(w.gatewayURLs, w.dialAll(customers, w.WithRole(Gateway)))
-	}
+	w.Plan = p
+	w.gatewayURLs = w.dialAll(customers, w.WithRole(Gateway))
 	return w
 }
 

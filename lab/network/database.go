@@ -19,7 +19,7 @@ const (
 
 func (w *wiring) databaseConfig(m Member) any {
 	config := &postgres.Config{
-		DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken, Databases: len(w.Routes()),
+		DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken,
 		Clients: len(w.where(func(other Member) bool { return other.Role == Gateway })),
 	}
 	if w.Scenario.Gateway.Database != scenario.Patroni {
@@ -56,13 +56,13 @@ func (w *wiring) advertise(server Member, port Port) string {
 	return w.exchanges[target]
 }
 
-// databaseURL is where a gateway replica finds its route's database.
+// databaseURL is where a gateway replica finds its database.
 func (w *wiring) databaseURL(replica Member) string {
 	var servers []string
 	for _, server := range w.WithRole(Database) {
 		servers = append(servers, w.dial(replica, server, PublicPort))
 	}
-	return postgres.URL(postgres.Database(replica.Route), w.ControlToken, servers...)
+	return postgres.URL(w.ControlToken, servers...)
 }
 
 // findDatabase fails unless the programs of the scenario's database are installed.

@@ -34,9 +34,9 @@ func companyMembers(s *scenario.Scenario) []Member {
 }
 
 // GatewayURLs are where clients reach the replicas. A cut silences those connections too.
-func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs[p.Scenario.Route()] }
+func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
 
-// WebhookAddress is where the route's gateways post their events, or empty if they do not.
+// WebhookAddress is where the gateways post their events for the route's load, or empty if they do not.
 func (p *Plan) WebhookAddress() string {
 	if !p.Scenario.HasWebhook() {
 		return ""
@@ -54,27 +54,33 @@ func (w *wiring) isSparedLinks(server Member) bool {
 
 func (w *wiring) gatewayConfig(m Member) any {
 	config := gateway.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(w.deploymentFile()), dataDir, w.keyConfig(w.Own(TreasuryKey))
+	config.Deployment, config.DataDir, config.Key = shared(networkFile), dataDir, w.keyConfig(TreasuryKey)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	if w.Scenario.Gateway.Database != scenario.SQLite {
 		config.DataDir, config.Database = "", w.databaseURL(m)
 	}
-	if w.Scenario.HasWebhook() {
-		receiver := "http://" + w.dial(m, w.receivers[m.Route], PublicPort)
-		config.Webhooks = []webhook.Config{{Name: "lab", URL: receiver, SecretFile: shared(keysDir, webhookSecretFile)}}
+	for route, receiver := range w.receivers { // Each route's load has its own, which passes over the others' events.
+		url := "http://" + w.dial(m, receiver, PublicPort)
+		config.Webhooks = append(config.Webhooks, webhook.Config{Name: w.On(route).Own("lab"), URL: url, SecretFile: shared(keysDir, webhookSecretFile)})
 	}
-	config.Signers = w.feedsFor(m.Role, w.dialAll(m, w.WithRole(Signer)))
-	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
 	config.APIKeys = []intake.APIKey{{Name: "lab", SHA256: intake.HashSecret(w.APIKey), Scopes: intake.Scopes}}
 	config.PublicOrders = &intake.PublicOrders{
 		Origins:    []string{"http://127.0.0.1:*", "http://localhost:*"},
 		Directions: []protocol.Direction{protocol.Deposits, protocol.Payouts}, DailyOrders: 10_000,
 	}
-	for chain, ledger := range []*client.NodeConfig{&config.Ashgrove, &config.Brindle} {
-		ledger.URLs = declared(w.dialAll(m, w.Validators(protocol.Side(chain))))
-		ledger.MaxHeadAge.Duration = w.clientHeadAge(protocol.Side(chain))
+	nodes := func(chain protocol.Side) client.NodeConfig {
+		return client.NodeConfig{URLs: declared(w.dialAll(m, w.Validators(chain))), MaxHeadAge: client.Duration{Duration: w.clientHeadAge(chain)}}
 	}
+	config.Ashgrove = nodes(protocol.Ashgrove)
+	config.Brindle, config.Routes = tables(w, config.Brindle, func(route *gateway.RouteConfig) {
+		route.NodeConfig, route.Float = nodes(protocol.Brindle), protocol.Amount(w.Scenario.Gateway.Float)*protocol.Unit
+		if !w.Route().IsFirst {
+			route.Key = w.keyConfig(w.Own(TreasuryKey))
+		}
+	})
+	config.Float, config.Brindle.Float = config.Brindle.Float, 0
 	return &config
 }
 

@@ -44,6 +44,7 @@ func own(route *scenario.Scenario, name string) string {
 // servesAll has the roles of which one process serves every route. Any other gets a process for each route, with its own
 // config, ports and data.
 var servesAll = map[Role]bool{
+	Gateway:     true,
 	Signer:      true,
 	Monitor:     true,
 	Coordinator: true,

@@ -183,7 +183,7 @@ func (config Config) checkMachine(ctx context.Context) error {
 	if !slices.ContainsFunc(cluster.Members, func(m struct{ Role string }) bool { return m.Role == "sync_standby" }) {
 		return errors.New("the primary has no synchronous standby")
 	}
-	return config.prepare(ctx)
+	return config.probe(ctx)
 }
 
 const askTimeout = 2 * time.Second

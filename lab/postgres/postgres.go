@@ -45,24 +45,14 @@ type Config struct {
 	Listen   string `toml:"listen"`
 	Ops      string `toml:"ops"` // serves /readyz
 	Password string `toml:"password"`
-	// Databases is how many to have, under the names that Database gives.
-	Databases int `toml:"databases"`
 	// Clients is how many gateway processes use the server.
 	Clients int      `toml:"clients"`
 	Patroni *Patroni `toml:"patroni,omitempty"`
 }
 
-// Database names one of a server's databases, counted from 0.
-func Database(n int) string {
-	if n == 0 {
-		return "postgres"
-	}
-	return fmt.Sprint("route_", n)
-}
-
-// URL is the location of a database. Of several servers, a client uses the one that takes writes.
-func URL(database, password string, addresses ...string) string {
-	location := url.URL{Scheme: "postgres", User: url.UserPassword(owner, password), Host: strings.Join(addresses, ","), Path: database, RawQuery: "sslmode=disable"}
+// URL is the location of the database. Of several servers, a client uses the one that takes writes.
+func URL(password string, addresses ...string) string {
+	location := url.URL{Scheme: "postgres", User: url.UserPassword(owner, password), Host: strings.Join(addresses, ","), Path: "postgres", RawQuery: "sslmode=disable"}
 	if len(addresses) > 1 {
 		location.RawQuery += "&target_session_attrs=read-write"
 	}
@@ -90,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer c.folder.Close()
-	check := config.prepare
+	check := config.probe
 	if config.Patroni != nil {
 		check = config.checkMachine
 	}
@@ -128,21 +118,13 @@ func readiness(check func(context.Context) error) http.HandlerFunc {
 	}
 }
 
-// prepare connects to the server, and creates any database that it lacks.
-func (config Config) prepare(ctx context.Context) error {
-	connection, err := pgx.Connect(ctx, URL(Database(0), config.Password, config.Listen))
+// probe connects to the server.
+func (config Config) probe(ctx context.Context) error {
+	connection, err := pgx.Connect(ctx, URL(config.Password, config.Listen))
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
-	for n := 1; n < config.Databases && err == nil; n++ {
-		var exists bool
-		err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_database WHERE datname = $1)", Database(n)).Scan(&exists)
-		if err == nil && !exists {
-			_, err = connection.Exec(context.WithoutCancel(ctx), "CREATE DATABASE "+Database(n)) // On a slow disk it outlasts a probe.
-		}
-	}
-	return err
+	return connection.Close(ctx)
 }
 
 // What the data folder holds.

@@ -31,7 +31,7 @@ func TestAClientOnAnotherHostNeedsOnlyThePassword(t *testing.T) {
 		}
 	})
 	connect := func(from, password string) error {
-		client := must.Get(pgconn.ParseConfig(postgres.URL(postgres.Database(0), password, config.Listen)))
+		client := must.Get(pgconn.ParseConfig(postgres.URL(password, config.Listen)))
 		client.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).DialContext
 		connection, err := pgconn.ConnectConfig(t.Context(), client)
 		if err != nil {

@@ -21,9 +21,9 @@ type account struct {
 	sawBlock func(time.Time)
 }
 
-func (r *Replica) newAccount(role string, key client.Key) *account {
-	a := &account{bridge: r.Bridge, address: key.Address(), sawBlock: func(time.Time) {}}
-	a.export(r.Metrics, role)
+func (w *Worker) newAccount(role string, key client.Key) *account {
+	a := &account{bridge: w.Bridge, address: key.Address(), sawBlock: func(time.Time) {}}
+	a.export(w.Metrics, role)
 	return a
 }
 

@@ -27,7 +27,7 @@ const DatabaseFile = "gateway.db"
 
 // Config is a replica's TOML file. Replicas of one gateway differ only in their addresses and nodes.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public deployment file
+	Deployment string `toml:"deployment"` // path of the public network or deployment file
 	Listen     string `toml:"listen"`
 	// DataDir holds the payments, unless Database is the URL of a PostgreSQL database that all replicas share.
 	DataDir  string   `toml:"data_dir,omitempty"`
@@ -36,7 +36,7 @@ type Config struct {
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 
-	// Float is the backed tokens to keep on Brindle for instant payments. Without it they are refused.
+	// Float, Key and SponsorKey are as in a RouteConfig. They are the first route's, or those of the only route that is served.
 	Float protocol.Amount `toml:"float,omitempty"`
 	// MaxQueue is how long the gateway may need to send what is queued. Beyond that it answers 429.
 	MaxQueue service.Duration `toml:"max_queue"`
@@ -49,15 +49,16 @@ type Config struct {
 	// StatementRetention is how long the sums, the gas and the balances of statements are kept.
 	StatementRetention service.Duration `toml:"statement_retention"`
 
-	Ashgrove   client.NodeConfig `toml:"ashgrove"`
-	Brindle    client.NodeConfig `toml:"brindle"`
-	Key        keys.Config       `toml:"key"`                   // the treasury's
-	SponsorKey keys.Config       `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
-	APIKeys    []intake.APIKey   `toml:"api_key"`
-	Screening  Screening         `toml:"screening,omitempty"`
-	Webhooks   []webhook.Config  `toml:"webhook,omitempty"`
-	TLS        service.TLS       `toml:"tls,omitempty"`
-	Ops        service.Ops       `toml:"ops"`
+	Ashgrove   client.NodeConfig              `toml:"ashgrove"`
+	Brindle    RouteConfig                    `toml:"brindle,omitempty"`
+	Routes     configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	Key        keys.Config                    `toml:"key,omitempty"`
+	SponsorKey keys.Config                    `toml:"sponsor_key,omitempty"`
+	APIKeys    []intake.APIKey                `toml:"api_key"`
+	Screening  Screening                      `toml:"screening,omitempty"`
+	Webhooks   []webhook.Config               `toml:"webhook,omitempty"`
+	TLS        service.TLS                    `toml:"tls,omitempty"`
+	Ops        service.Ops                    `toml:"ops"`
 }
 
 // Screening is the company's hook, which is asked about every payment before it is sent.
@@ -91,6 +92,8 @@ func LoadConfig(path string) (Config, error) {
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.SponsorKey.Files()...)
+	configfile.Resolve(path, config.Brindle.files()...)
+	config.Routes.Resolve(path, (*RouteConfig).files)
 	configfile.Resolve(path, config.TLS.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
@@ -115,12 +118,25 @@ func (c Config) Validate() error {
 	case c.Screening != Screening{} && (!webhook.IsURL(c.Screening.URL) || c.Screening.SecretFile == ""):
 		return errors.New("[screening] needs an http or https url, and a secret_file")
 	}
-	if err := c.SponsorKey.Validate(); err != nil && c.SponsorKey != (keys.Config{}) {
-		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
+	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(nil, Route{RouteConfig: c.Brindle})}
+	file.Routes = configfile.Routes[client.NodeConfig]{}
+	for name, table := range c.Routes {
+		file.Routes[name] = table.NodeConfig
 	}
-	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
-	return errors.Join(file.Validate(), c.validateAPIKeys(), c.PublicOrders.Validate(), webhook.Validate(c.Webhooks),
-		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
+	return errors.Join(file.Validate(), c.validateKeys(), c.validateAPIKeys(), c.PublicOrders.Validate(), webhook.Validate(c.Webhooks),
+		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Ops.Validate())
+}
+
+func (c Config) validateKeys() error {
+	if c.SponsorKey != (keys.Config{}) {
+		if err := c.SponsorKey.Validate(); err != nil {
+			return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
+		}
+	}
+	if len(c.Routes) == 0 && c.Brindle.Key == (keys.Config{}) { // Otherwise it takes the network file to tell whose it is.
+		return c.Key.Validate()
+	}
+	return nil
 }
 
 func (c Config) validateAPIKeys() error {
@@ -145,9 +161,9 @@ func (c Config) validateAPIKeys() error {
 	return nil
 }
 
-// Client is the configuration with which the gateway reaches the bridge.
-func (c Config) Client(deployment protocol.Deployment) client.Config {
-	return client.Config{Deployment: deployment, Signers: c.Signers, SignersCA: c.SignersCA, Ashgrove: c.Ashgrove, Brindle: c.Brindle}
+// Client is the configuration with which the gateway reaches one route of a network.
+func (c Config) Client(network protocol.Network, route Route) client.Config {
+	return client.Config{Network: network, Deployment: route.Deployment, Signers: c.Signers, SignersCA: c.SignersCA, Ashgrove: c.Ashgrove, Brindle: route.NodeConfig}
 }
 
 // Location is the database's URL or file.

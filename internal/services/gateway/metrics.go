@@ -18,15 +18,15 @@ import (
 func dollars(amount protocol.Amount) float64 { return float64(amount) / float64(protocol.Unit) }
 
 // exportBacklog registers what every replica reads from the database.
-func (r *Replica) exportBacklog(route *intake.Route) {
+func (w *Worker) exportBacklog(route *intake.Route) {
 	gauge := func(name, help string, value func() float64) {
-		promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+		promauto.With(w.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
 	gauge("trestle_gateway_needs_recovery", "1 while the database lacks batches that a ledger has run.",
 		func() float64 { return service.Indicator(route.Backlog().Stale != "") })
-	gauge("trestle_gateway_float_dollars", "The float that is configured.", func() float64 { return dollars(r.config.Float) })
+	gauge("trestle_gateway_float_dollars", "The float that is configured.", func() float64 { return dollars(w.Float) })
 	for _, queue := range store.Queues {
-		metrics := daemon.Labelled(r.Metrics, "queue", queue.String())
+		metrics := daemon.Labelled(w.Metrics, "queue", queue.String())
 		backlog := func() store.QueueBacklog { return route.Backlog().Queues[queue] }
 		metrics.GaugeFunc("trestle_gateway_queued", "Payments that are in no batch yet.", func() float64 { return float64(backlog().Queued) })
 		metrics.GaugeFunc("trestle_gateway_deferred", "Queued payments that wait for a reason of their own.", func() float64 { return float64(backlog().Deferred) })

@@ -5,19 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
-	"trestle.example/trestle/internal/services/gateway/notify"
 	"trestle.example/trestle/internal/services/gateway/sponsor"
 	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -26,29 +27,100 @@ import (
 )
 
 const (
+	retryEvery    = time.Second
 	backlogEvery  = 250 * time.Millisecond
 	balancesEvery = 2 * time.Second
 	pruneEvery    = 10 * time.Second
 )
 
+// Worker is one route's part of a Replica. It has its own nodes, lease and tasks, so no other route waits for its ledgers.
+type Worker struct {
+	OpenRoute
+	BookLedgers [len(protocol.Sides)]statement.Ledger
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+
+	// These say why the database cannot be used, why it takes no payments, and why the ledgers cannot be read.
+	database, writes, ledgers lastError
+}
+
+// Ready returns why the route's /readyz fails, or nil.
+func (w *Worker) Ready() error {
+	return errors.Join(w.database.get(), w.writes.get(), w.ledgers.get())
+}
+
+// prepare returns what the API needs of the route, and the tasks that do its work.
+func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*intake.Route, []task) {
+	db.RequireWitness()
+	_ = w.database.set(fmt.Errorf("it has yet to compare its database with a new block of %s", w.Deployment.Name(store.Witness)))
+	payer := treasury.New(treasury.Config{Client: w.Bridge, Key: w.Key, Store: db, Float: w.Float, Log: w.Log, Registry: w.Metrics})
+	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers}
+	dispatcher := dispatch.New(dispatch.Options{
+		Store: db, Client: w.Bridge, Replica: replicaName, IsAlone: !database.IsPostgres(r.config.Location()),
+		Screen: r.Screen, Followed: books.Keep, Log: w.Log, Registry: w.Metrics,
+		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
+			room := new(sending.SharedRoom)
+			carriers, err := payer.Carriers(term, room)
+			for _, direction := range protocol.Directions {
+				carriers = append(carriers, sponsor.New(w.Bridge, db, w.SponsorKey, direction, room, w.Log))
+			}
+			return carriers, err
+		},
+	})
+
+	own := w.newAccount("treasury", w.Key)
+	own.sawBlock = db.SetLedgerTime
+	route := &intake.Route{
+		Route: w.Route, Store: db, Books: books, Treasury: own.address, Float: w.Float, Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
+	}
+	w.exportBacklog(route)
+	tasks := []task{
+		payer.Watch,
+		func(ctx context.Context) {
+			payer.CatchUp(ctx, time.Now())
+			together(ctx, dispatcher.Run, func(ctx context.Context) { w.serve(ctx, route) })
+		},
+		w.every(backlogEvery, "health", func(ctx context.Context) error { return w.writes.set(db.Check(ctx)) }),
+		w.every(balancesEvery, "balances", func(ctx context.Context) error { return w.ledgers.set(own.refresh(ctx)) }),
+		w.every(pruneEvery, "pruning", func(ctx context.Context) error {
+			if own.describe() == nil { // The store has no ledger's time yet.
+				return nil
+			}
+			retention := r.config.Retention.Duration
+			return errors.Join(db.Prune(ctx, retention), db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, retention)))
+		}),
+	}
+	if w.SponsorKey.Address() != own.address {
+		tasks = append(tasks, w.every(balancesEvery, "balances", w.newAccount("sponsor", w.SponsorKey).refresh))
+	}
+	return route, tasks
+}
+
+// serve lets the route's requests through once the database has been compared with its ledgers, and keeps its backlog current.
+func (w *Worker) serve(ctx context.Context, route *intake.Route) {
+	err := await(ctx, w.Log, store.ErrStale, func() error {
+		if err := route.Verify(ctx); err != nil {
+			return w.database.set(err)
+		}
+		return nil
+	})
+	if err != nil {
+		w.Log.Error("sending nothing", "error", err)
+	}
+	var moving progress
+	w.every(backlogEvery, "backlog", func(ctx context.Context) error {
+		if err := route.Refresh(ctx); err != nil {
+			return w.database.set(err)
+		}
+		return w.database.set(cmp.Or(route.Stale(), moving.check(route.Backlog(), time.Now())))
+	})(ctx)
+}
+
 // task runs until its context ends.
 type task = func(context.Context)
 
-// Work runs everything that needs the database, until ctx ends.
-func (r *Replica) Work(ctx context.Context) error {
-	db, err := r.openStore(ctx)
-	if db == nil {
-		return err
-	}
-	defer db.Close()
-	db.RequireWitness()
-	_ = r.database.set(errors.New("it has yet to compare its database with a new block of Brindle"))
-	tasks, err := r.tasks(db)
-	if err != nil {
-		return err
-	}
-	together(ctx, tasks...)
-	return nil
+func (w *Worker) every(interval time.Duration, name string, step func(context.Context) error) task {
+	return func(ctx context.Context) { service.Loop(ctx, w.Log.With("task", name), nil, interval, step) }
 }
 
 func together(ctx context.Context, tasks ...task) {
@@ -59,77 +131,33 @@ func together(ctx context.Context, tasks ...task) {
 	running.Wait()
 }
 
-func (r *Replica) tasks(db *store.Store) ([]task, error) {
-	host, _ := os.Hostname() // The name is only shown to operators.
-	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)
-	notifier, err := notify.New(db.DB, r.config.Webhooks, name, r.Log, r.Metrics)
-	if err != nil {
-		return nil, err
-	}
-	payer := treasury.New(treasury.Config{Client: r.Bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
-	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{r.Key.Address(), r.SponsorKey.Address()}), Ledgers: r.BookLedgers}
-	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: r.Bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
-		Screen: r.Screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
-		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			room := new(sending.SharedRoom)
-			carriers, err := payer.Carriers(term, room)
-			for _, direction := range protocol.Directions {
-				carriers = append(carriers, sponsor.New(r.Bridge, db, r.SponsorKey, direction, room, r.Log))
-			}
-			return carriers, err
-		},
-	})
-
-	own := r.newAccount("treasury", r.Key)
-	own.sawBlock = db.SetLedgerTime
-	route := &intake.Route{
-		Route: protocol.OnlyRoute(r.Deployment), Store: db, Books: books, Treasury: own.address, Float: r.config.Float,
-		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
-	}
-	server := intake.New(intake.Options{
-		DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*intake.Route{route}, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders,
-		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate, Log: r.Log, Registry: r.Metrics,
-	})
-	r.exportBacklog(route)
-	tasks := []task{
-		payer.Watch, notifier.Run,
-		func(ctx context.Context) {
-			payer.CatchUp(ctx, time.Now())
-			together(ctx, dispatcher.Run, func(ctx context.Context) { r.serve(ctx, server, route) })
-		},
-		r.every(backlogEvery, "health", func(ctx context.Context) error { return r.writes.set(db.Check(ctx)) }),
-		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
-		r.every(pruneEvery, "pruning", func(ctx context.Context) error {
-			if own.describe() == nil { // The store has no ledger's time yet.
-				return nil
-			}
-			retention := r.config.Retention.Duration
-			return errors.Join(db.Prune(ctx, retention), db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, retention)))
-		}),
-	}
-	if r.SponsorKey.Address() != own.address {
-		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.SponsorKey).refresh))
-	}
-	return tasks, nil
-}
-
-// serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.
-func (r *Replica) serve(ctx context.Context, server *intake.Server, route *intake.Route) {
-	if err := r.await(ctx, store.ErrStale, route.Verify); err != nil {
-		r.Log.Error("sending nothing", "error", err)
-	}
-	handler := server.Handler()
-	var sending progress
-	r.every(backlogEvery, "backlog", func(ctx context.Context) error {
-		if err := route.Refresh(ctx); err != nil {
-			return r.database.set(err)
+// await repeats a step of the start until it succeeds or ctx ends. It returns only the one error that waiting cannot cure.
+func await(ctx context.Context, log *slog.Logger, incurable error, step func() error) (err error) {
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	service.Loop(waiting, log, nil, retryEvery, func(context.Context) error {
+		failure := step()
+		if failure != nil && !errors.Is(failure, incurable) {
+			return failure
 		}
-		r.handler.Store(&handler)
-		return r.database.set(cmp.Or(route.Stale(), sending.check(route.Backlog(), time.Now())))
-	})(ctx)
+		err = failure
+		stop()
+		return nil
+	})
+	return err
 }
 
-func (r *Replica) every(interval time.Duration, name string, step func(context.Context) error) task {
-	return func(ctx context.Context) { service.Loop(ctx, r.Log.With("task", name), nil, interval, step) }
+// lastError is the outcome of a loop's latest step.
+type lastError struct{ atomic.Pointer[error] }
+
+func (l *lastError) set(err error) error {
+	l.Store(&err)
+	return err
+}
+
+func (l *lastError) get() error {
+	if err := l.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/intake"
@@ -33,25 +34,42 @@ func Gateway(ctx context.Context, path string) Report {
 		}
 	}
 	own := func(r *Report, route protocol.Route, treasury common.Address, views []*ledgerView) {
-		if config.SponsorKey != (keys.Config{}) {
-			sponsor := r.checkKey("sponsor_key", "trestle keys new --sponsor", &config.SponsorKey)
+		network, err := configfile.LoadNetwork(config.Deployment)
+		var all []gateway.Route
+		if err == nil {
+			all, err = config.Served(network)
+		}
+		if r.fault("config", err, "correct the file") {
+			return
+		}
+		i := slices.IndexFunc(all, func(served gateway.Route) bool { return served.Name == route.Name })
+		if all[i].SponsorKey != (keys.Config{}) {
+			fix := "trestle keys new --sponsor"
+			if all[i].SponsorKey != config.SponsorKey {
+				fix += " --route " + route.Name
+			}
+			sponsor := r.checkKey("sponsor_key", fix, &all[i].SponsorKey)
 			for _, e := range views {
 				r.checkAccount(ctx, e, sponsor, anyone)
 			}
 		}
-		r.checkTreasury(ctx, config, route.Deployment, treasury)
-		r.checkPayments(ctx, config, route.Deployment, treasury)
-		r.checkCallers(config)
+		r.checkTreasury(ctx, config.Client(network, all[i]), all[i].Float, treasury)
+		if r.checkPayments(ctx, config, route, treasury); i == 0 {
+			r.checkCallers(config)
+		}
+	}
+	route := func(table gateway.RouteConfig) routeSettings {
+		return routeSettings{ledgerSettings: paying(table.NodeConfig), key: table.Key, own: own}
 	}
 	return target{
-		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key,
-		home: paying(config.Ashgrove), brindle: routeSettings{ledgerSettings: paying(config.Brindle), own: own},
+		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, hasKeyForEachRoute: true,
+		home: paying(config.Ashgrove), brindle: route(config.Brindle), routes: settingsOf(config.Routes, route),
 		public: &listener{config.Listen, config.TLS}, ops: config.Ops, feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
 }
 
-func (r *Report) checkTreasury(ctx context.Context, config gateway.Config, deployment protocol.Deployment, treasury common.Address) {
-	bridge, err := client.Open(config.Client(deployment))
+func (r *Report) checkTreasury(ctx context.Context, nodes client.Config, float protocol.Amount, treasury common.Address) {
+	bridge, err := client.Open(nodes)
 	if r.fault("treasury", err, "correct the file") {
 		return
 	}
@@ -59,15 +77,15 @@ func (r *Report) checkTreasury(ctx context.Context, config gateway.Config, deplo
 	balance, err := bridge.Balance(ctx, treasury)
 	switch dollars, backed := balance.Ashgrove.Tokens, balance.Brindle.Tokens; {
 	case r.fault("treasury", err, "mend the nodes, and run this again"):
-	case dollars == 0 || dollars+backed < config.Float:
+	case dollars == 0 || dollars+backed < float:
 		r.add(Warning, "treasury", "send dollars to "+treasury.Hex(),
-			"it has %s dollars and %s backed tokens, for a float of %s, so payments will wait", dollars, backed, config.Float)
+			"it has %s dollars and %s backed tokens, for a float of %s, so payments will wait", dollars, backed, float)
 	default:
 		r.fine("treasury", "it has %s dollars and %s backed tokens", dollars, backed)
 	}
 }
 
-func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deployment protocol.Deployment, treasury common.Address) {
+func (r *Report) checkPayments(ctx context.Context, config gateway.Config, route protocol.Route, treasury common.Address) {
 	const manual = "see docs/runbooks/gateway-database.md"
 	if _, err := os.Stat(config.Location()); config.Database == "" && errors.Is(err, fs.ErrNotExist) {
 		r.fine("database", "the first start will create it")
@@ -76,7 +94,7 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deplo
 	if !r.checkPostgres(ctx, config.Database) {
 		return
 	}
-	found, err := store.Inspect(ctx, config.Location(), protocol.OnlyRoute(deployment), treasury)
+	found, err := store.Inspect(ctx, config.Location(), route, treasury)
 	for _, risk := range found.Risks {
 		r.add(Warning, "database", manual, "%s", risk)
 	}

@@ -14,7 +14,6 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/protocol"
 )
 
 // company is what the gateway's users want, and have been told.
@@ -22,11 +21,7 @@ type company struct {
 	keys     []*key
 	byName   map[string]*key
 	purposes []*purpose
-	// lastNumbers has each customer's highest number in the window.
-	lastNumbers [3]uint64
-	answers     int
-	// opening is what the treasury had on both ledgers.
-	opening protocol.Amount
+	answers  int
 
 	isHookDown bool
 	// lossyProxy is the chance that a request is held up, and that an answer is lost.
@@ -44,6 +39,16 @@ type key struct {
 	isDenied, isUnwanted, isShortLived, mayLeaveWindow bool
 
 	told
+}
+
+func (k *key) route() *route { return k.purpose.ledger.route }
+
+// decision is what the company's screening comes to.
+func (k *key) decision() payments.Action {
+	if k.isDenied {
+		return payments.Deny
+	}
+	return payments.Allow
 }
 
 // mayBeStopped is false for an order that could not end unpaid within the run.
@@ -144,11 +149,14 @@ func (w *world) pursue(group ...*key) {
 		for _, k := range group {
 			switch isOpen := k.id != "" && k.endedIn != w.losses; {
 			case k.isUnwanted && isOpen && w.chance(0.5):
-				go w.ask(k, http.MethodPost, "/cancel")
+				go w.ask(k, http.MethodPost, "/cancel", nil)
+			case isOpen && !k.heldUntil.IsZero() && time.Now().After(k.heldUntil) && w.chance(0.3):
+				w.reached("decision posted")
+				go w.ask(k, http.MethodPost, "/decision", payments.Ruling{Action: k.decision()})
 			case (isOpen || k.isInDoubt()) && w.chance(0.5/float64(len(group))):
-				go w.ask(k, http.MethodGet, "")
+				go w.ask(k, http.MethodGet, "", nil)
 			case k.end != "" && k.request.Order == nil && !w.story.hasDeepReorg && w.chance(0.01):
-				go w.createOther(k)
+				go w.createOther(k, k.route())
 			}
 		}
 	}
@@ -183,19 +191,29 @@ func (w *world) create(group []*key) {
 }
 
 // createOther uses a key that has ended for a different payment, which must never be made.
-func (w *world) createOther(k *key) {
-	request, p := k.request, w.newPurpose(k.request.Direction, 1)
-	request.Recipient, request.Amount = p.to, p.amount
+func (w *world) createOther(k *key, on *route) {
+	request, p := k.request, on.newPurpose(k.request.Direction, 1)
+	request.Route, request.Recipient, request.Amount = on.requested(), p.to, p.amount
 	w.reached("key used with another body")
 	if _, refused, isAnswered := w.call(http.MethodPost, "/v1/payments", k.name, request, new(payments.Payment)); isAnswered && refused == nil {
 		w.fail(paidTwice, "%s has ended, and was accepted for another payment", k.name)
 	}
 }
 
-// ask reads or cancels a payment.
-func (w *world) ask(k *key, method, verb string) {
+// tryOtherRoute uses the keys that have ended on the route that they were not for. Only a whole or recovered database can refuse that.
+func (w *world) tryOtherRoute() {
+	for _, k := range w.keys {
+		if len(w.routes) > 1 && k.end != "" && k.request.Order == nil && !w.story.hasDeepReorg && w.chance(0.5) {
+			w.reached("key used on another route")
+			go w.createOther(k, k.route().other())
+		}
+	}
+}
+
+// ask reads, cancels or decides on a payment.
+func (w *world) ask(k *key, method, verb string, body any) {
 	var payment payments.Payment
-	switch asked, refused, isAnswered := w.call(method, "/v1/payments/"+k.id+verb, "", nil, &payment); {
+	switch asked, refused, isAnswered := w.call(method, "/v1/payments/"+k.id+verb, "", body, &payment); {
 	case !isAnswered:
 	case refused == nil:
 		w.shown(k, asked, payment)

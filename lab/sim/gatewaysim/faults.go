@@ -84,7 +84,7 @@ func (w *world) during(span time.Duration, heal func()) {
 	})
 }
 
-func (w *world) anyLedger() *ledger { return pick(w, w.ledgers[:]...) }
+func (w *world) anyLedger() *ledger { return pick(w, pick(w, w.soundRoutes()...).ledgers[:]...) }
 
 func (w *world) running() []*process {
 	return slices.DeleteFunc(slices.Clone(w.replicas), func(p *process) bool { return p == nil })
@@ -130,7 +130,7 @@ func (w *world) freeze(p *process) {
 // ail gives one of a replica's nodes a fault for a while.
 func (w *world) ail(begin func(*node) (heal func())) {
 	if p := w.victim(); p != nil {
-		w.hold(begin(pick(w, pick(w, p.nodes[:]...)...)))
+		w.hold(begin(pick(w, p.nodes[w.anyRoute().index][w.between(0, 1)]...)))
 	}
 }
 

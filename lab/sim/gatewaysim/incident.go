@@ -15,39 +15,39 @@ import (
 
 // reorgTooDeeply undoes final blocks of one ledger. The signers stop, the monitor pauses both ledgers, and the admin runs the
 // real repair's plan, and resumes.
-func (w *world) reorgTooDeeply() {
-	w.sleep(15, 40)
-	l := w.anyLedger()
-	since := time.Now().Add(-w.seconds(5, 30))
-	depth := int(w.depths[0])
-	for blocks := l.canonical(); int64(blocks[len(blocks)-depth-1].Time) > max(since.Unix(), w.start.Unix()); {
+func (r *route) reorgTooDeeply() {
+	r.sleep(15, 40)
+	l := pick(r.world, r.ledgers[:]...)
+	since := time.Now().Add(-r.seconds(5, 30))
+	depth := int(r.depths[0])
+	for blocks := l.canonical(); int64(blocks[len(blocks)-depth-1].Time) > max(since.Unix(), r.start.Unix()); {
 		depth++
 	}
-	w.isUndermined, w.underminedAt, w.haveSignersStopped = true, time.Now(), true
-	w.reached("too deep a reorg of " + l.Title())
-	l.reorg(depth, pick(w, 0, 0.5, 1, 1))
-	go w.attendDoubts()
+	r.isUndermined, r.underminedAt, r.haveSignersStopped = true, time.Now(), true
+	r.reached("too deep a reorg of " + l.Title())
+	l.reorg(depth, pick(r.world, 0, 0.5, 1, 1))
+	go r.attendDoubts()
 
-	w.sleep(1, 6)
-	for _, l := range w.ledgers {
+	r.sleep(1, 6)
+	for _, l := range r.ledgers {
 		l.submit(audittest.Admin, l.contract.End.Bridge, bridge.Endpoint.PackPause())
 	}
-	w.sleep(10, 30)
-	w.govern("repairs", w.bridge.Repair)
-	w.sleep(1, 15)
-	w.govern("resumes", w.bridge.Resume)
-	w.haveSignersStopped = false
+	r.sleep(10, 30)
+	r.govern("repairs", r.bridge.Repair)
+	r.sleep(1, 15)
+	r.govern("resumes", r.bridge.Resume)
+	r.haveSignersStopped = false
 }
 
 // attendDoubts settles the payments that the gateway lists, as soon as it lets the operator, and even before the repair.
-func (w *world) attendDoubts() {
+func (r *route) attendDoubts() {
 	for {
-		if w.sleep(5, 25); w.isRestoring || w.isRecovering || !slices.ContainsFunc(w.keys, (*key).isInDoubt) {
+		if r.sleep(5, 25); r.isRestoring || r.isRecovering || !slices.ContainsFunc(r.keys, (*key).isInDoubt) {
 			continue
 		}
-		p := w.newProcess("settle")
-		time.AfterFunc(pick(w, w.seconds(0, 2), time.Minute, time.Minute), p.kill)
-		w.logf("%s has ended: %v", p.name, p.settleDoubts(w.decide))
+		p := r.newProcess("settle")
+		time.AfterFunc(pick(r.world, r.seconds(0, 2), time.Minute, time.Minute), p.kill)
+		r.logf("%s has ended: %v", p.name, p.settleDoubts(r.decide))
 		p.isDead = true
 	}
 }
@@ -56,7 +56,7 @@ func (w *world) attendDoubts() {
 func (w *world) decide(payment payments.Payment) string {
 	k := w.keyOf(payment.IdempotencyKey)
 	switch {
-	case k != nil && k.purpose.timesPaid(w.ledgers[k.purpose.side].head()) == 0 && !k.purpose.isShunned:
+	case k != nil && k.purpose.timesPaid(k.purpose.ledger.head()) == 0 && !k.purpose.isShunned:
 		w.reached("doubt decided: unpaid")
 		return "unpaid"
 	case payment.Status.Ended():
@@ -68,15 +68,15 @@ func (w *world) decide(payment payments.Payment) string {
 
 // mayBeRevived reports that too deep a reorg may have erased the blocks by which a payment ended unpaid: those of its refund, of an order's
 // deadline or reference, or of a batch that ran without it.
-func (w *world) mayBeRevived(k *key) bool {
-	return w.isUndermined && (k.request.Order != nil || k.offeredAt.Before(w.underminedAt))
+func (r *route) mayBeRevived(k *key) bool {
+	return r.isUndermined && (k.request.Order != nil || k.offeredAt.Before(r.underminedAt))
 }
 
 // isUnlisted reports that a payment has been made although it had ended unpaid, and that the gateway has not said so.
 func (w *world) isUnlisted(k *key) bool {
 	p := k.purpose
 	return w.story.losses == 0 && k.isEndedUnpaid() &&
-		p.timesPaid(w.ledgers[p.side].head()) > p.count(func(k *key) bool { return !k.isEndedUnpaid() || k.wasListed })
+		p.timesPaid(p.ledger.head()) > p.count(func(k *key) bool { return !k.isEndedUnpaid() || k.wasListed })
 }
 
 func (k *key) isInDoubt() bool { return k.last.Reason.Code == "in_doubt" }
@@ -84,19 +84,19 @@ func (k *key) isInDoubt() bool { return k.last.Reason.Code == "in_doubt" }
 // isErased reports that a payment of the treasury has succeeded, and that its recipient has nothing.
 func (w *world) isErased(k *key) bool {
 	p := k.purpose
-	return k.hasSucceeded() && k.request.Order == nil && !p.isShunned && p.timesPaid(w.ledgers[p.side].head()) == 0
+	return k.hasSucceeded() && k.request.Order == nil && !p.isShunned && p.timesPaid(p.ledger.head()) == 0
 }
 
 // govern has the admin make some calls. Each takes a second of the bridge's own clock, so the ledgers stand still for that long.
-func (w *world) govern(what string, calls func()) {
-	w.logf("the admin %s", what)
-	w.bridge.Brindle.Wait(uint64(time.Since(w.bridge.Fresh()[0].Now()).Seconds()))
+func (r *route) govern(what string, calls func()) {
+	r.logf("the admin %s", what)
+	r.bridge.Brindle.Wait(uint64(time.Since(r.bridge.Fresh()[0].Now()).Seconds()))
 	calls()
-	for _, l := range w.ledgers {
+	for _, l := range r.ledgers {
 		l.adopt()
 	}
-	w.judgeLedgers()
-	time.Sleep(time.Until(w.bridge.Fresh()[0].Now()))
+	r.judgeLedgers()
+	time.Sleep(time.Until(r.bridge.Fresh()[0].Now()))
 }
 
 // repairMark is what an order must name to be valid since the last repair.

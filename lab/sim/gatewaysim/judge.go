@@ -31,11 +31,15 @@ const (
 // patience is how long anything may take once the faults have ended.
 const patience = 8 * time.Minute
 
-// isExcused reports whether too deep a reorg has lifted a rule. It can erase a success, and give a payment any end. If the database
-// has lost data too, nothing may be left of what the gateway has said. A key must still pay once, and every payment must end.
-func (w *world) isExcused(kind string) bool {
+// fail passes over a rule that too deep a reorg has lifted, on its own route alone. It can erase a success, and give a payment any end. If the
+// database has lost data too, nothing may be left of what the gateway has said. A key must still pay once, and every payment must end.
+func (r *route) fail(kind, format string, args ...any) {
 	isAboutWhatWasSaid := kind == endChanged || kind == falseFailure || kind == wrongAnswer
-	return w.isUndermined && (kind == falseSuccess || kind == notPaid || isAboutWhatWasSaid && w.losses > 0)
+	if r.isUndermined && (kind == falseSuccess || kind == notPaid || isAboutWhatWasSaid && r.losses > 0) {
+		r.reached("after too deep a reorg: " + kind)
+	} else {
+		r.world.fail(kind, format, args...)
+	}
 }
 
 // purpose is one recipient and amount on one ledger. Twins share one, and so do keys with one reference.
@@ -43,7 +47,7 @@ func (w *world) isExcused(kind string) bool {
 // The judge counts payments by the token's own logs, and so needs no format of the gateway or the bridge. Up to six purposes
 // share a recipient, and each adds 1 to a different decimal of what it has received.
 type purpose struct {
-	side   protocol.Side
+	ledger *ledger
 	to     common.Address
 	amount protocol.Amount
 	digit  protocol.Amount
@@ -54,13 +58,13 @@ type purpose struct {
 	keys      []*key
 }
 
-func (w *world) newPurpose(direction protocol.Direction, dollars int) *purpose {
-	p := &purpose{side: direction.Destination(), to: common.BigToAddress(big.NewInt(int64(0x10000 + len(w.purposes)))), digit: 1}
-	if n := len(w.purposes); n > 0 && w.purposes[n-1].digit*10 < protocol.Unit && !w.purposes[n-1].isShunned && w.chance(0.5) {
-		p.to, p.digit = w.purposes[n-1].to, w.purposes[n-1].digit*10
+func (r *route) newPurpose(direction protocol.Direction, dollars int) *purpose {
+	p := &purpose{ledger: r.ledgers[direction.Destination()], to: common.BigToAddress(big.NewInt(int64(0x10000 + len(r.purposes)))), digit: 1}
+	if n := len(r.purposes); n > 0 && r.purposes[n-1].digit*10 < protocol.Unit && !r.purposes[n-1].isShunned && r.chance(0.5) {
+		p.to, p.digit = r.purposes[n-1].to, r.purposes[n-1].digit*10
 	}
 	p.amount = protocol.Amount(dollars)*protocol.Unit + p.digit
-	w.purposes = append(w.purposes, p)
+	r.purposes = append(r.purposes, p)
 	return p
 }
 
@@ -77,7 +81,7 @@ func (p *purpose) count(matches func(*key) bool) (n int) {
 }
 
 func (p *purpose) String() string {
-	text := fmt.Sprintf("%s to %x on %s, for", p.amount, p.to[18:], p.side)
+	text := fmt.Sprintf("%s to %x on %s, for", p.amount, p.to[18:], p.ledger)
 	for _, k := range p.keys {
 		text += fmt.Sprintf(" %s (%s %s)", k.name, k.last.Status, k.last.Reason.Code)
 	}
@@ -108,21 +112,25 @@ func (k *key) isEndedUnpaid() bool {
 func (k *key) hasSucceeded() bool { return k.end == payments.Succeeded }
 
 // judgeLedgers runs after every block and every end.
-func (w *world) judgeLedgers() {
-	for _, p := range w.purposes {
-		w.judgePurpose(p)
+func (r *route) judgeLedgers() {
+	for _, p := range r.purposes {
+		if p.ledger.route == r {
+			r.judgePurpose(p)
+		} else if p.timesPaid(r.ledgers[p.ledger.Side].head()) > 0 {
+			r.fail(moneyAstray, "%s has paid %s", r.Name, p)
+		}
 	}
 }
 
-func (w *world) judgePurpose(p *purpose) {
-	l := w.ledgers[p.side]
+func (r *route) judgePurpose(p *purpose) {
+	l := p.ledger
 	switch paid := p.timesPaid(l.head()); {
 	case paid > p.count(func(*key) bool { return true }):
-		w.fail(paidTwice, "the ledger has paid %d times %s", paid, p)
-	case paid > p.count(func(k *key) bool { return !k.isEndedUnpaid() || w.mayBeRevived(k) }):
-		w.fail(falseFailure, "the ledger has paid %d times %s", paid, p)
+		r.fail(paidTwice, "the ledger has paid %d times %s", paid, p)
+	case paid > p.count(func(k *key) bool { return !k.isEndedUnpaid() || r.mayBeRevived(k) }):
+		r.fail(falseFailure, "the ledger has paid %d times %s", paid, p)
 	case p.timesPaid(l.final(0)) < p.count((*key).hasSucceeded):
-		w.fail(falseSuccess, "final blocks have paid only %d times %s", p.timesPaid(l.final(0)), p)
+		r.fail(falseSuccess, "final blocks have paid only %d times %s", p.timesPaid(l.final(0)), p)
 	}
 }
 
@@ -141,16 +149,16 @@ func (w *world) created(k *key, asked question, payment *payments.Payment, refus
 	w.forgotten(k, asked, refused)
 	switch isExcused := refused.Code == payments.ReferenceInUse && len(k.purpose.keys) > 1 || refused.Code == payments.OrderExpired && k.isShortLived; {
 	case k.end != "" && asked.at.After(k.endedAt):
-		w.fail(endChanged, "%s had ended as %s, and is now refused: %v", k.name, k.end, refused)
+		k.route().fail(endChanged, "%s had ended as %s, and is now refused: %v", k.name, k.end, refused)
 	case !isExcused:
-		w.fail(wrongAnswer, "%s is refused as %s: %v", k.name, refused.Code, refused)
+		k.route().fail(wrongAnswer, "%s is refused as %s: %v", k.name, refused.Code, refused)
 	}
 }
 
 // forgotten judges an answer by which the gateway does not have a payment.
 func (w *world) forgotten(k *key, asked question, refused *payments.Error) {
 	if k.id != "" && k.acknowledged == w.losses && asked.at.After(k.acknowledgedAt) {
-		w.fail(lostPayment, "%s was acknowledged, and now gets %s: %v", k.name, refused.Code, refused)
+		k.route().fail(lostPayment, "%s was acknowledged, and now gets %s: %v", k.name, refused.Code, refused)
 	}
 }
 
@@ -164,7 +172,10 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 		})
 	}
 	if k.id != "" && payment.ID != k.id {
-		w.fail(wrongAnswer, "%s had the ID %s, and now has %s", k.name, k.id, payment.ID)
+		k.route().fail(wrongAnswer, "%s had the ID %s, and now has %s", k.name, k.id, payment.ID)
+	}
+	if payment.Route != k.route().Name {
+		w.fail(wrongAnswer, "%s is shown on the route %q", k.name, payment.Route)
 	}
 	k.id = payment.ID
 	if payment.Status != k.last.Status || payment.Reason.Code != k.last.Reason.Code {
@@ -174,14 +185,14 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 	if k.last = payment.Progress; payment.Status.Ended() {
 		w.ended(k, asked, payment)
 	} else if k.end != "" && k.endedIn == w.losses && asked.at.After(k.endedAt) {
-		w.fail(endChanged, "%s had ended as %s, and is now %s", k.name, k.end, payment.Status)
+		k.route().fail(endChanged, "%s had ended as %s, and is now %s", k.name, k.end, payment.Status)
 	}
 }
 
 // ended judges an end, in an answer or an event.
 func (w *world) ended(k *key, asked question, payment payments.Payment) {
 	if k.end != "" && k.end != payment.Status {
-		w.fail(endChanged, "%s had ended as %s, and has now ended as %s %+v", k.name, k.end, payment.Status, payment.Reason)
+		k.route().fail(endChanged, "%s had ended as %s, and has now ended as %s %+v", k.name, k.end, payment.Status, payment.Reason)
 	}
 	if k.end != "" && asked.losses > k.endedIn {
 		w.reached("ended again after a loss: " + string(k.end))
@@ -194,12 +205,12 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 		return
 	}
 	w.logf("%s has ended as %s %s", k.name, k.end, payment.Reason.Code)
-	w.judgePurpose(k.purpose)
+	k.route().judgePurpose(k.purpose)
 	if k.isEndedUnpaid() {
-		w.submitByStranger(k) // The ledger must refuse it.
+		k.route().submitByStranger(k) // The ledger must refuse it.
 	}
 	if !k.hasSucceeded() && !k.mayEndAs(k.end) {
-		w.fail(notPaid, "%s, which is %s, has ended as %s %+v", k.name, k.describe(), k.end, payment.Reason)
+		k.route().fail(notPaid, "%s, which is %s, has ended as %s %+v", k.name, k.describe(), k.end, payment.Reason)
 	}
 }
 
@@ -224,13 +235,18 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 	w.alarmAt = asked.at
 }
 
-// settle demands that every payment ends, unless the gateway has refused it.
-func (w *world) settle() {
+// settle demands that every payment on some routes ends, unless the gateway has refused it.
+func (w *world) settle(routes ...*route) {
 	isOpen := func(k *key) bool {
+		if !slices.Contains(routes, k.route()) {
+			return false
+		}
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)
 		return k.known != w.losses || k.mustRepeat || !isRefused && (k.endedIn != w.losses || k.isInDoubt() || w.isErased(k) || w.isUnlisted(k))
 	}
-	if await(patience, func() bool { return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && w.isQuiet() }) {
+	if await(patience, func() bool {
+		return w.troubles == 0 && !slices.ContainsFunc(w.keys, isOpen) && !slices.ContainsFunc(routes, (*route).isBusy)
+	}) {
 		return
 	}
 	if i := slices.IndexFunc(w.keys, isOpen); i >= 0 {
@@ -245,34 +261,37 @@ func (w *world) repeatAll() {
 	for _, k := range w.keys {
 		k.mustRepeat = true
 	}
-	w.settle()
+	w.settle(w.routes...)
 }
 
-// isQuiet reports that nothing is on its way across the bridge.
-func (w *world) isQuiet() bool {
-	for _, l := range w.ledgers {
+// isBusy reports whether anything is on its way across the bridge.
+func (r *route) isBusy() bool {
+	for _, l := range r.ledgers {
 		for lane, consumed := range l.status().Consumed() {
 			if consumed.Count < uint64(len(l.other().head().outbox[lane])) {
-				return false
+				return true
 			}
 		}
 	}
-	return true
+	return false
 }
 
 // balanceBooks wants the treasury to have spent exactly what its keys' recipients have received.
-func (w *world) balanceBooks() {
+func (r *route) balanceBooks() {
 	var paid protocol.Amount
-	for _, p := range w.purposes {
-		times := p.timesPaid(w.ledgers[p.side].head())
+	for _, p := range r.purposes {
+		if p.ledger.route != r {
+			continue
+		}
+		times := p.timesPaid(p.ledger.head())
 		if len(p.keys) > 0 && p.keys[0].request.Order == nil {
 			paid += protocol.Amount(times) * p.amount
 		}
 		if times > p.count(func(k *key) bool { return k.hasSucceeded() || k.end == "" && k.id != "" }) {
-			w.fail(falseFailure, "the ledger has paid %d times %s", times, p)
+			r.fail(falseFailure, "the ledger has paid %d times %s", times, p)
 		}
 	}
-	if left := w.treasuryHolds(); left+paid != w.opening {
-		w.fail(moneyAstray, "the treasury had %s, has %s, and has paid %s", w.opening, left, paid)
+	if left := r.treasuryHolds(); left+paid != r.opening {
+		r.fail(moneyAstray, "the treasury had %s, has %s, and has paid %s", r.opening, left, paid)
 	}
 }

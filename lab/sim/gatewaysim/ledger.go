@@ -6,16 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -29,7 +24,8 @@ var transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint25
 
 // ledger is the truth about one chain. Processes see it only through a node.
 type ledger struct {
-	w *world
+	w     *world
+	route *route
 	protocol.Side
 	chain    *evmtest.Chain
 	contract bridge.Bridge
@@ -41,6 +37,8 @@ type ledger struct {
 	signed  map[common.Hash]*transaction
 
 	isHalted bool
+	// These last for as long as its route is broken. While it is gone, no node answers.
+	isStopped, isGone bool
 	// While it is crowded, the gateway's transactions stay in the pool.
 	isCrowded bool
 }
@@ -73,36 +71,11 @@ type receipt struct {
 	evmtest.Receipt
 }
 
-// deploy starts the ledgers of a new bridge.
-func (w *world) deploy(t *testing.T) {
-	w.bridge = audittest.NewDeep(t, w.depths, evmtest.Addresses(append(customers, treasuryKey)...)...)
-	if w.isLean {
-		w.bridge.Must(w.bridge.Brindle.Mine(evmtest.Tx{
-			From: treasuryKey.Address(), To: w.bridge.Deployment.Brindle.Token, Data: audittest.Dollar.PackTransfer(common.Address{0xee}, wide(audittest.Opening)),
-		}))
-	}
-	for _, side := range protocol.Sides {
-		chain := w.bridge.Source(side.Outbound()).Chain
-		w.bridge.Must(chain.Mine(evmtest.Tx{Effect: func(s *state.StateDB) {
-			for _, account := range evmtest.Addresses(treasuryKey, sponsorKey) {
-				s.AddBalance(account, uint256.NewInt(10*params.Ether), 0)
-			}
-		}}))
-		chain.Pass(int(w.depths[protocol.Lanes-1]))
-		w.ledgers[side] = &ledger{
-			w: w, Side: side, chain: chain, contract: w.bridge.End(side), blocks: map[common.Hash]*block{}, signed: map[common.Hash]*transaction{},
-		}
-	}
-	time.Sleep(time.Until(time.Unix(int64(w.bridge.Brindle.Tip().Time), 0)))
-	for side, l := range w.ledgers {
-		l.adopt()
-		go l.produce([...]time.Duration{w.ashgroveBlockTime, time.Second}[side])
-	}
-}
+func (l *ledger) String() string { return l.route.Name + "/" + l.Side.String() }
 
 func (l *ledger) canonical() []*block { return l.history[len(l.history)-1].blocks }
 func (l *ledger) head() *block        { return tip(l.canonical()) }
-func (l *ledger) other() *ledger      { return l.w.ledgers[l.Other()] }
+func (l *ledger) other() *ledger      { return l.route.ledgers[l.Other()] }
 
 func tip(blocks []*block) *block { return blocks[len(blocks)-1] }
 
@@ -121,7 +94,7 @@ func (l *ledger) status() bridge.Status {
 
 func (l *ledger) produce(every time.Duration) {
 	for {
-		if time.Sleep(every); !l.isHalted && l.head().Time < uint64(time.Now().Unix()) {
+		if time.Sleep(every); !l.isHalted && !l.isStopped && l.head().Time < uint64(time.Now().Unix()) {
 			l.publish(l.extend(l.canonical(), uint64(time.Now().Unix()), append(l.delivery(), l.take(1)...)))
 		}
 	}
@@ -129,14 +102,14 @@ func (l *ledger) produce(every time.Duration) {
 
 // delivery stands for the signers and the coordinator. It delivers all that is final on the other ledger.
 func (l *ledger) delivery() []*transaction {
-	if l.w.haveSignersStopped || l.w.chance(0.2) {
+	if l.route.haveSignersStopped || l.w.chance(0.2) {
 		return nil
 	}
 	status, entries := l.waiting()
 	if len(entries) == 0 || status.Paused {
 		return nil
 	}
-	data := evmtest.Deliver(l.w.bridge.Deployment.Leg(l.Inbound()), status.Epoch, status.Consumed(), audittest.Signers, entries...)
+	data := evmtest.Deliver(l.route.bridge.Deployment.Leg(l.Inbound()), status.Epoch, status.Consumed(), audittest.Signers, entries...)
 	return []*transaction{l.call(audittest.Admin, l.contract.End.Bridge, data)}
 }
 
@@ -218,8 +191,8 @@ func (l *ledger) extend(on []*block, timestamp uint64, offered []*transaction) [
 		l.pool = slices.DeleteFunc(l.pool, func(other *transaction) bool {
 			return other == tx || other.signed != nil && other.signed.Nonce() < b.State.GetNonce(other.From)
 		})
-		l.w.record(l.Side, b.Number, tx.Hash, r.Err == nil)
-		l.w.logf("%s block %d: %.4x from %.2x calls %.4x with %d bytes: %v", l.Side, b.Number, tx.Hash[:], tx.From[:], tx.Data, len(tx.Data), bridge.Explain(r.Err))
+		l.w.record(l.route.index, l.Side, b.Number, tx.Hash, r.Err == nil)
+		l.w.logf("%s block %d: %.4x from %.2x calls %.4x with %d bytes: %v", l, b.Number, tx.Hash[:], tx.From[:], tx.Data, len(tx.Data), bridge.Explain(r.Err))
 	}
 	added := l.enter(parent, b)
 	added.receipts = receipts
@@ -267,14 +240,14 @@ func (l *ledger) publish(blocks []*block) {
 		l.chain.Blocks = append(l.chain.Blocks, b.Block)
 	}
 	l.history = append(l.history, branch{time.Now(), blocks})
-	l.w.judgeLedgers()
+	l.route.judgeLedgers()
 }
 
 // reorg replaces the last blocks with as many others. Each orphaned transaction is lost, or goes back to the pool.
 func (l *ledger) reorg(depth int, lose float64) {
 	fork := len(l.canonical()) - depth
 	blocks, orphans := l.canonical()[:fork], l.canonical()[fork:]
-	l.w.logf("%s: blocks %d to %d give way", l.Side, fork, l.head().Number)
+	l.w.logf("%s: blocks %d to %d give way", l, fork, l.head().Number)
 	for _, orphan := range orphans {
 		for _, r := range orphan.receipts {
 			if r.signed != nil {
@@ -289,15 +262,6 @@ func (l *ledger) reorg(depth int, lose float64) {
 		blocks = l.extend(blocks, orphan.Time, l.take(0.4))
 	}
 	l.publish(blocks)
-}
-
-// treasuryHolds adds up the treasury's tokens on both ledgers.
-func (w *world) treasuryHolds() (sum protocol.Amount) {
-	for _, l := range w.ledgers {
-		call := ethereum.CallMsg{To: &l.contract.End.Token, Data: audittest.Dollar.PackBalanceOf(treasuryKey.Address())}
-		sum += protocol.Amount(must.Get(audittest.Dollar.UnpackBalanceOf(must.Get(l.chain.Call(l.head().Header, l.head().State, call)))).Uint64())
-	}
-	return sum
 }
 
 func (w *world) freshHash() common.Hash {

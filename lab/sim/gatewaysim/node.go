@@ -41,7 +41,7 @@ func ask[T any](ctx context.Context, n *node, reply func(blocks []*block) (T, er
 	if err := n.process.travel(ctx, n.process.distance); err != nil {
 		return none, err
 	}
-	if n.isDown || n.fails > 0 && n.w.chance(n.fails) {
+	if n.isDown || n.isGone || n.fails > 0 && n.w.chance(n.fails) {
 		return none, errUnreachable
 	}
 	for n.seen+1 < len(n.history) && time.Since(n.history[n.seen+1].at) >= n.lag {

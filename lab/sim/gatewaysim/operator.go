@@ -14,6 +14,8 @@ type operator struct {
 	backups []string
 	// losses counts the times that the database has lost data.
 	losses int
+	// isLastLoss means that no other will follow.
+	isLastLoss bool
 	// While isRestoring, no replica is started.
 	isRestoring, isRecovering bool
 	// alarmAt is when the last request began that got needs_recovery, and recoveredAt when the last recovery ended.
@@ -47,7 +49,7 @@ func (w *world) loseData() {
 	if w.story.hasDeepReorg {
 		w.sleep(0, 40)
 	}
-	for range w.between(1, w.story.losses) {
+	for left := w.between(1, w.story.losses); left > 0; left-- {
 		for range w.between(1, 3) {
 			w.sleep(0, 8)
 			w.takeBackup()
@@ -56,6 +58,7 @@ func (w *world) loseData() {
 		if !await(patience, func() bool { return !w.isRecovering }) {
 			return
 		}
+		w.isLastLoss = left == 1 && w.retention > time.Minute
 		w.restore()
 	}
 }
@@ -124,6 +127,7 @@ func (w *world) attend() {
 func (w *world) runRecovery() {
 	await(patience, func() bool { return !w.isRecovering })
 	w.isRecovering = true
+	isLast, losses := w.isLastLoss, w.losses
 	var cancel []string
 	// The gateway must bring back what it has shown as failed or cancelled, whether or not the operator lists it.
 	listsEnds, listsOthers := w.chance(0.3), w.chance(0.3)
@@ -151,4 +155,7 @@ func (w *world) runRecovery() {
 		}
 	}
 	w.isRecovering, w.recoveredAt = false, time.Now()
+	if isLast && losses == w.losses {
+		time.AfterFunc(w.seconds(0, 4), w.tryOtherRoute)
+	}
 }

@@ -23,21 +23,15 @@ import (
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/intake"
-	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
 const apiSecret = "simulated"
 
-var (
-	treasuryKey, sponsorKey = evmtest.Key("treasury"), evmtest.Key("sponsor")
-
-	errKilled = errors.New("the process has been killed")
-)
+var errKilled = errors.New("the process has been killed")
 
 // process is a replica, or one run of an operator's command. It freezes and dies at its edges: its goroutines run on, but
 // nothing that they do gets out.
@@ -45,7 +39,7 @@ type process struct {
 	w      *world
 	name   string
 	server *server
-	nodes  [2][]*node
+	nodes  [][2][]*node // by route and side
 	// distance is the time that a message takes to or from a node.
 	distance time.Duration
 
@@ -81,18 +75,23 @@ func (w *world) newProcess(name string) *process {
 	p := &process{w: w, name: fmt.Sprint(name, "#", w.starts), server: w.server, distance: w.seconds(0.0005, w.farthest)}
 	p.server.users++
 	p.life, p.stop = context.WithCancel(context.Background())
-	for side, l := range w.ledgers {
-		for range w.nodesEach {
-			n := &node{ledger: l, process: p, dropsOrphans: w.chance(0.3)}
-			if w.chance(w.lateStarts) {
-				w.reached("started on a node that lags")
-				w.during(w.seconds(5, 30), set(&n.lag, w.seconds(2, 30)))
-			}
-			p.nodes[side] = append(p.nodes[side], n)
-		}
+	for _, r := range w.routes {
+		p.nodes = append(p.nodes, [...][]*node{p.newNodes(r.ledgers[0]), p.newNodes(r.ledgers[1])})
 	}
 	w.logf("%s starts", p.name)
 	return p
+}
+
+func (p *process) newNodes(l *ledger) (nodes []*node) {
+	for w := p.w; len(nodes) < w.nodesEach; {
+		n := &node{ledger: l, process: p, dropsOrphans: w.chance(0.3)}
+		if w.chance(w.lateStarts) {
+			w.reached("started on a node that lags")
+			w.during(w.seconds(5, 30), set(&n.lag, w.seconds(2, 30)))
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes
 }
 
 // travel takes a message into or out of the process.
@@ -126,21 +125,21 @@ func (p *process) kill() {
 	p.stop()
 }
 
-func (p *process) quorum(side protocol.Side) *ethrpc.Quorum {
+func (p *process) quorum(r *route, side protocol.Side) *ethrpc.Quorum {
 	var nodes []ethrpc.Client
-	for _, n := range p.nodes[side] {
+	for _, n := range p.nodes[r.index][side] {
 		nodes = append(nodes, n)
 	}
 	return ethrpc.NewQuorum(nodes...)
 }
 
-func (p *process) openClient() *sending.Client {
-	return must.Get(sending.OpenThrough(client.Config{Deployment: p.w.bridge.Deployment}, p.quorum))
+func (p *process) openClient(r *route) *sending.Client {
+	return must.Get(sending.OpenThrough(client.Config{Deployment: r.Deployment}, func(side protocol.Side) *ethrpc.Quorum { return p.quorum(r, side) }))
 }
 
 func (p *process) openStore(ctx context.Context) (*store.Store, error) {
-	route := protocol.OnlyRoute(p.w.bridge.Deployment)
-	return store.OpenThrough(ctx, p.server.path, route, treasuryKey.Address(), func(db *database.DB) { p.server.connect(p, db) })
+	first := p.w.routes[0]
+	return store.OpenThrough(ctx, p.server.path, first.Route, first.treasuryKey.Address(), func(db *database.DB) { p.server.connect(p, db) })
 }
 
 // Write takes the process's output into the trace.
@@ -165,17 +164,14 @@ func (p *process) log() *slog.Logger {
 func (w *world) startReplica(index int) {
 	p := w.newProcess(fmt.Sprint("replica ", index))
 	config := gateway.DefaultConfig()
-	config.Listen, config.Float, config.Retention.Duration = p.name, w.float, w.retention
+	config.Listen, config.Retention.Duration = p.name, w.retention
 	config.APIKeys = []intake.APIKey{{Name: "company", SHA256: intake.HashSecret(apiSecret), Scopes: intake.Scopes}}
 	if len(w.replicas) > 1 {
 		config.Database = "postgres://shared"
 	}
-	around := gateway.Surroundings{
-		Deployment: w.bridge.Deployment, Key: treasuryKey, SponsorKey: treasuryKey, Bridge: p.openClient(), OpenStore: p.openStore,
-		Log: p.log(), Metrics: prometheus.NewRegistry(),
-	}
-	if w.hasSponsorKey {
-		around.SponsorKey = sponsorKey
+	around := gateway.Surroundings{OpenStore: p.openStore, Log: p.log(), Metrics: prometheus.NewRegistry()}
+	for _, r := range w.routes {
+		around.Network, around.Routes = append(around.Network, r.Route), append(around.Routes, p.newWorker(r))
 	}
 	if w.hasHook {
 		around.Screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
@@ -186,18 +182,31 @@ func (w *world) startReplica(index int) {
 			return decisions, errors.Join(err, p.travel(ctx, p.distance))
 		}
 	}
-	for side, nodes := range p.nodes {
-		around.BookLedgers[side] = statement.Ledger{Nodes: p.quorum(protocol.Side(side)), Token: nodes[0].contract.End.Token, Transactions: nodes[0].costs}
-	}
 	replica := gateway.NewReplica(config, around)
 	p.api, w.replicas[index] = replica, p
 	go func() {
 		defer func() { p.server.users-- }()
-		defer around.Bridge.Close()
+		for _, worker := range around.Routes {
+			defer worker.Bridge.Close()
+		}
 		if err := replica.Work(p.life); !p.isDead {
 			w.fail(crashed, "%s has stopped: %v", p.name, err)
 		}
 	}()
+}
+
+func (p *process) newWorker(r *route) *gateway.Worker {
+	worker := &gateway.Worker{
+		OpenRoute: gateway.OpenRoute{Route: r.Route, Float: r.float, Key: r.treasuryKey, SponsorKey: r.treasuryKey, Bridge: p.openClient(r)},
+		Log:       p.log().With("route", r.Name), Metrics: prometheus.NewRegistry(),
+	}
+	if r.hasSponsorKey {
+		worker.SponsorKey = r.sponsorKey
+	}
+	for side, nodes := range p.nodes[r.index] {
+		worker.BookLedgers[side] = statement.Ledger{Nodes: p.quorum(r, protocol.Side(side)), Token: nodes[0].contract.End.Token, Transactions: nodes[0].costs}
+	}
+	return worker
 }
 
 // costs reads a block for the statements.
@@ -217,38 +226,50 @@ func (n *node) costs(ctx context.Context, number uint64, accounts []common.Addre
 }
 
 // command runs one of the operator's commands.
-func (p *process) command(run func(recovery.Config) error) error {
+func (p *process) command(run func([]recovery.Config) error) error {
 	defer func() { p.server.users-- }()
 	db, err := p.openStore(p.life)
 	if err != nil {
 		return err
 	}
 	defer db.Close()
-	ledgers := p.openClient()
-	defer ledgers.Close()
-	return run(recovery.Config{Client: ledgers, Key: treasuryKey, Store: db, Out: p})
+	var routes []recovery.Config
+	for _, r := range p.w.routes {
+		config := recovery.Config{Client: p.openClient(r), Key: r.treasuryKey, Store: db, Out: p}
+		defer config.Client.Close()
+		if !r.IsFirst {
+			if config.Store, err = db.Route(p.life, r.Route, r.treasuryKey.Address()); err != nil {
+				return err
+			}
+		}
+		routes = append(routes, config)
+	}
+	return run(routes)
 }
 
 // recover is `trestle gateway recover --pay-queued --cancel`.
 func (p *process) recover(cancel []string) error {
-	return p.command(func(config recovery.Config) error {
-		config.Cancel, config.PayQueued = cancel, true
-		return recovery.Run(p.life, config)
+	return p.command(func(routes []recovery.Config) error {
+		for i := range routes {
+			routes[i].Cancel, routes[i].PayQueued = cancel, true
+		}
+		return recovery.Run(p.life, routes...)
 	})
 }
 
 // settleDoubts is `trestle gateway doubts`, and then `trestle gateway settle`.
 func (p *process) settleDoubts(decide func(payments.Payment) (decision string)) error {
-	return p.command(func(config recovery.Config) error {
-		decisions := map[string]payment.Decision{}
-		err := recovery.Doubts(p.life, config, func(d *recovery.Doubt) error {
-			decisions[d.ID] = payment.Decision(decide(d.Payment))
-			fmt.Fprintf(p, "%s (%s) is %s, and in doubt: %s. The decision is %s", d.IdempotencyKey, d.ID, d.Status, d.Evidence(), decisions[d.ID])
-			return nil
-		})
-		if err != nil || len(decisions) == 0 {
-			return err
+	return p.command(func(routes []recovery.Config) error {
+		decisions := map[string]recovery.Decision{}
+		for _, route := range routes {
+			if err := recovery.Doubts(p.life, route, func(d *recovery.Doubt) error {
+				decisions[d.ID] = recovery.Decision(decide(d.Payment))
+				fmt.Fprintf(p, "%s (%s) is %s, and in doubt: %s. The decision is %s", d.IdempotencyKey, d.ID, d.Status, d.Evidence(), decisions[d.ID])
+				return nil
+			}); err != nil {
+				return err
+			}
 		}
-		return recovery.Settle(p.life, config, decisions)
+		return recovery.Settle(p.life, decisions, routes...)
 	})
 }

@@ -11,6 +11,7 @@ import (
 type settings struct {
 	depths            [protocol.Lanes]uint32
 	ashgroveBlockTime time.Duration
+	routeCount        int
 	nodesEach         int     // of each ledger, for each process
 	farthest          float64 // seconds from a process to its nodes
 	databaseDistance  time.Duration
@@ -35,6 +36,9 @@ func (w *world) drawSettings() {
 		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour, 50*time.Hour),
 		isLean:            w.chance(0.3), hasSponsorKey: w.chance(0.5), hasHook: w.chance(0.7),
 	}
+	if w.routeCount = pick(w, 1, 1, 2); w.story.hasBrokenRoute {
+		w.routeCount = 2
+	}
 	w.replicas = make([]*process, pick(w, 1, 2, 2, 3))
 }
 
@@ -42,8 +46,8 @@ func (w *world) drawSettings() {
 type story struct {
 	name string
 	// faults is the most kinds of fault that overlap, and losses the most times that the database loses data.
-	faults, losses int
-	hasDeepReorg   bool
+	faults, losses               int
+	hasDeepReorg, hasBrokenRoute bool
 }
 
 // The stories take turns: a seed plays the one that is its remainder by Stories.
@@ -53,6 +57,7 @@ const (
 	LossesInAStorm
 	DeepReorg
 	DeepReorgAndLoss
+	BrokenRoute
 	Stories
 )
 
@@ -62,13 +67,17 @@ var stories = [Stories]story{
 	LossesInAStorm:   {name: "losses in a storm", faults: 4, losses: 3},
 	DeepReorg:        {name: "too deep a reorg", faults: 2, hasDeepReorg: true},
 	DeepReorgAndLoss: {name: "too deep a reorg, and a loss", faults: 1, losses: 1, hasDeepReorg: true},
+	BrokenRoute:      {name: "a broken route", faults: 3, hasBrokenRoute: true},
 }
 
 func (w *world) play() {
 	s := w.story
 	w.reached("story: " + s.name)
 	w.logf("%s, with %d replicas and %+v", s.name, len(w.replicas), w.settings)
-	w.server, w.byName, w.opening = w.newServer(), map[string]*key{}, w.treasuryHolds()
+	w.server, w.byName = w.newServer(), map[string]*key{}
+	if s.hasBrokenRoute {
+		w.breakRoute()
+	}
 	w.startReplicas()
 	go w.watchPayments()
 	go w.attend()
@@ -83,7 +92,7 @@ func (w *world) play() {
 	}
 	if s.hasDeepReorg {
 		causes = faults
-		w.plot(w.reorgTooDeeply)
+		w.plot(w.anyRoute().reorgTooDeeply)
 	}
 	w.lateStarts = pick(w, 0, 0, 0.3)
 	for range w.between(s.faults/2, s.faults) {
@@ -96,13 +105,21 @@ func (w *world) play() {
 		w.fail(stalled, "the recovery has not finished")
 	}
 	w.logf("the faults have ended")
-	w.settle()
-	if w.retention == time.Minute && !w.isUndermined {
+	if s.hasBrokenRoute {
+		w.mendRoute()
+	}
+	w.settle(w.routes...)
+	if s.losses == 0 {
+		w.tryOtherRoute()
+	}
+	if w.retention == time.Minute && !s.hasDeepReorg {
 		w.outlastRetention()
 	}
 	w.repeatAll()
-	if !w.isUndermined {
-		w.balanceBooks()
+	for _, r := range w.routes {
+		if !r.isUndermined {
+			r.balanceBooks()
+		}
 	}
 }
 
@@ -113,7 +130,7 @@ func (w *world) outlastRetention() {
 		w.reached("loss after pruning")
 		w.takeBackup()
 		w.restore()
-		w.settle()
+		w.settle(w.routes...)
 	}
 }
 

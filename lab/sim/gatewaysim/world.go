@@ -11,8 +11,6 @@ import (
 	"testing/cryptotest"
 	"testing/synctest"
 	"time"
-
-	"trestle.example/trestle/internal/tools/audit/audittest"
 )
 
 // Result is what one seed came to.
@@ -36,9 +34,9 @@ type world struct {
 
 	story story
 	settings
-	bridge  *audittest.World
-	ledgers [2]*ledger
-	server  *server
+	routes []*route
+	broken *route // or nil
+	server *server
 	// replicas has nil for one that is off.
 	replicas []*process
 	company
@@ -49,9 +47,6 @@ type world struct {
 	until time.Time
 	// troubles counts the faults that are under way.
 	troubles int
-	// isUndermined means that a reorg has been deeper than the promises allow.
-	isUndermined, haveSignersStopped bool
-	underminedAt                     time.Time
 
 	result Result
 	digest hash.Hash
@@ -93,10 +88,6 @@ func (w *world) finish() {
 
 // fail ends the run.
 func (w *world) fail(kind, format string, args ...any) {
-	if w.isExcused(kind) {
-		w.reached("after too deep a reorg: " + kind)
-		return
-	}
 	w.result.Violation = fmt.Sprintf("%s at %.3f s: %s", kind, time.Since(w.start).Seconds(), fmt.Sprintf(format, args...))
 	w.finish()
 }

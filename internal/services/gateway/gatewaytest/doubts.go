@@ -45,7 +45,7 @@ func (p *Payer) AwaitDoubt(status payments.Status, key string) recovery.Doubt {
 
 // Settle is `trestle gateway settle` for one payment.
 func (p *Payer) Settle(id string, decision payment.Decision) error {
-	return recovery.Settle(p.t.Context(), p.operator(), map[string]payment.Decision{id: decision})
+	return recovery.Settle(p.t.Context(), map[string]payment.Decision{id: decision}, p.operator())
 }
 
 // SettleAsPaid waits until a payment that has not ended is in doubt, and settles it as succeeded.

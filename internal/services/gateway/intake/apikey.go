@@ -22,10 +22,11 @@ const (
 	Sponsor Scope = "sponsor" // submit a customer's signed order
 	Read    Scope = "read"
 	Cancel  Scope = "cancel"
+	Screen  Scope = "screen" // post screening decisions
 )
 
 // Scopes lists them all.
-var Scopes = []Scope{Pay, Sponsor, Read, Cancel}
+var Scopes = []Scope{Pay, Sponsor, Read, Cancel, Screen}
 
 // APIKey is an [[api_key]] table. A limit that is nil does not apply.
 type APIKey struct {

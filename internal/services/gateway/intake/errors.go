@@ -27,6 +27,7 @@ var statuses = map[payments.Code]int{
 	payments.IdempotencyConflict: http.StatusConflict,
 	payments.ReferenceInUse:      http.StatusConflict,
 	payments.NotCancellable:      http.StatusConflict,
+	payments.AlreadyDecided:      http.StatusConflict,
 	payments.NotBooked:           http.StatusConflict,
 	payments.EventsPruned:        http.StatusGone,
 	payments.PaymentPruned:       http.StatusGone,
@@ -78,7 +79,7 @@ func (s *Server) explain(err error) *refusal {
 	for known, code := range map[error]payments.Code{
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
-		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
+		store.ErrDecided: payments.AlreadyDecided, store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable,
 		store.ErrUnknown: payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
 	} {

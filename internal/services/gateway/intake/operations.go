@@ -42,6 +42,7 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	handle(s, api, operation(api, "listPayments", http.MethodGet, "/v1/payments", "Payments, newest first"), inTurn(s.lists, s.list), Read)
 	handle(s, api, operation(api, "getPayment", http.MethodGet, "/v1/payments/{id}", "The payment that has an ID"), inTurn(gets, s.get), Read)
 	handle(s, api, operation(api, "cancelPayment", http.MethodPost, "/v1/payments/{id}/cancel", "Cancel a payment that is still queued"), s.cancel, Cancel)
+	s.registerDecision(api)
 	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), inTurn(s.lists, s.events), Read)
 	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), inTurn(gets, s.account), Read)
 	s.registerPublic(api)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
@@ -141,13 +143,21 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 		if after = last; err != nil || len(page) == 0 {
 			return err
 		}
-		for _, one := range page {
+		for some := range slices.Chunk(page, lookUpsAtOnce) { // After a recovery, each payment in doubt may have a batch of its own.
 			if err := advance(); err != nil {
 				return err
 			}
-			shown, err := look(ctx, tracker, one)
-			if err == nil {
-				err = visit(one.Batch, of[one.Queue.Source()].about(one, shown))
+			shown := make([]map[int64][]payments.Progress, len(some))
+			var looks errgroup.Group
+			for i := range some {
+				looks.Go(func() (err error) {
+					shown[i], err = look(ctx, tracker, some[i])
+					return err
+				})
+			}
+			err := looks.Wait()
+			for i := 0; i < len(some) && err == nil; i++ {
+				err = visit(some[i].Batch, of[some[i].Queue.Source()].about(some[i], shown[i]))
 			}
 			if err != nil {
 				return err

@@ -37,50 +37,44 @@ type Config struct {
 	Out io.Writer
 }
 
-// Run stops the gateway from accepting and sealing, recovers both ledgers, and lets it go on. Replicas may be running.
-// If Run is interrupted, the next call carries on from where it was.
-func Run(ctx context.Context, config Config) error {
-	config.Cancel = slices.Compact(slices.Sorted(slices.Values(config.Cancel)))
+// Run stops some routes from accepting and sealing, recovers their ledgers, and lets them go on. Replicas may be running.
+// If Run is interrupted, the next call carries on from where it was. The routes must differ only in Client, Key and Store.
+//
+// SECURITY: none goes on before all have been read, since a key that one has paid must be refused on the others.
+func Run(ctx context.Context, routes ...Config) error {
 	var printing sync.Mutex
 	say := func(format string, args ...any) {
 		printing.Lock()
 		defer printing.Unlock()
-		fmt.Fprintf(config.Out, format+"\n", args...)
+		fmt.Fprintf(routes[0].Out, format+"\n", args...)
 	}
-	if err := config.Store.MarkStale(ctx, "a recovery has begun"); err != nil {
-		return err
+	var all []*route
+	for _, config := range routes {
+		if err := config.Store.MarkStale(ctx, "a recovery has begun"); err != nil {
+			return err
+		}
+		all = append(all, newRoute(config, len(routes) > 1, say))
 	}
 	say("The gateway answers 503 until this command has finished. If it is interrupted, run it again.")
-	if err := config.Store.CheckWhole(ctx); err != nil {
-		return err
-	}
-
-	var ledgers [len(protocol.Sides)]*ledger
-	group, reading := errgroup.WithContext(ctx)
-	for _, side := range protocol.Sides {
-		l := &ledger{Config: config, side: side, name: config.Client.Config().Deployment.Name(side), say: say}
-		ledgers[side] = l
-		group.Go(func() error { return l.recover(reading) })
-	}
-	err := group.Wait()
+	err := routes[0].Store.CheckWhole(ctx)
 	if err == nil {
-		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
-	}
-	var lost []store.Found
-	if err == nil {
-		lost, err = config.findLostOrphans(ctx, ledgers[:])
+		group, reading := errgroup.WithContext(ctx)
+		for _, r := range all {
+			for _, l := range r.ledgers {
+				group.Go(func() error { return l.recover(reading) })
+			}
+		}
+		err = group.Wait()
 	}
 	if err == nil {
-		err = config.review(ctx, ledgers[store.Witness])
+		for _, r := range all { // Each lists its queued payments, even if an earlier one has some too.
+			if failure := r.reviewAll(ctx); failure != nil && (err == nil || errors.Is(err, ErrUnreviewed)) {
+				err = failure
+			}
+		}
 	}
-	if err == nil && !config.NewSince.IsZero() {
-		err = config.Store.SaveLostOrphans(ctx, lost, true)
-	}
-	if err == nil {
-		err = config.Store.CloseLimits(ctx, !config.OpenLimits)
-	}
-	if err == nil {
-		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = all[i].end(ctx)
 	}
 	if errors.Is(err, store.ErrChanged) {
 		return errors.New("another recovery of this database is running, or has just finished")
@@ -88,9 +82,51 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body, unless it was refused.")
-	if !config.OpenLimits {
+	if !routes[0].OpenLimits {
 		say("API keys that have daily limits make no new payments until midnight UTC, since what they have spent may be lost. --open-limits lifts that.")
 	}
 	say("Once those requests are sent, `trestle gateway doubts` lists any payment that only you can settle.")
 	return nil
+}
+
+// route is the recovery of one route.
+type route struct {
+	Config
+	ledgers [len(protocol.Sides)]*ledger
+	lost    []store.Found // the orphans that stay in doubt
+}
+
+func newRoute(config Config, isNamed bool, say func(string, ...any)) *route {
+	config.Cancel = slices.Compact(slices.Sorted(slices.Values(config.Cancel)))
+	r := &route{Config: config}
+	for _, side := range protocol.Sides {
+		r.ledgers[side] = &ledger{Config: config, side: side, name: config.Client.Config().Deployment.Name(side), say: say}
+		if isNamed {
+			r.ledgers[side].say = func(format string, args ...any) { say("["+config.Client.Route.Name+"] "+format, args...) }
+		}
+	}
+	return r
+}
+
+// reviewAll is for a route whose ledgers have been read.
+func (r *route) reviewAll(ctx context.Context) (err error) {
+	if err := errors.Join(r.ledgers[0].checkCut(ctx), r.ledgers[1].checkCut(ctx)); err != nil {
+		return err
+	}
+	if r.lost, err = r.findLostOrphans(ctx, r.ledgers[:]); err != nil {
+		return err
+	}
+	return r.review(ctx, r.ledgers[store.Witness])
+}
+
+func (r *route) end(ctx context.Context) error {
+	if !r.NewSince.IsZero() {
+		if err := r.Store.SaveLostOrphans(ctx, r.lost, true); err != nil {
+			return err
+		}
+	}
+	if err := r.Store.CloseLimits(ctx, !r.OpenLimits); err != nil {
+		return err
+	}
+	return r.Store.EndRecovery(ctx, [...]store.Recovery{r.ledgers[0].at, r.ledgers[1].at})
 }

@@ -21,10 +21,23 @@ type Decision = payment.Decision
 var Decisions = payment.Decisions
 
 // Settle carries out an operator's decisions, by the payments' IDs. It carries out all that it can, and returns an error for each other one.
-func Settle(ctx context.Context, config Config, decisions map[string]payment.Decision) error {
+func Settle(ctx context.Context, decisions map[string]Decision, routes ...Config) error {
 	left := maps.Clone(decisions)
 	var refusals []error
-	err := config.eachDoubted(ctx, func(b store.Batch, doubts []Doubt) error {
+	var err error
+	for i := 0; i < len(routes) && len(left) > 0; i++ {
+		refused, failure := routes[i].settle(ctx, left)
+		refusals, err = append(refusals, refused...), errors.Join(err, failure)
+	}
+	if ids := slices.Sorted(maps.Keys(left)); err == nil && len(ids) > 0 {
+		err = fmt.Errorf("nothing has changed for %d of the IDs, such as %s: %w", len(ids), ids[0], store.ErrNotInDoubt)
+	}
+	return errors.Join(append(refusals, err)...)
+}
+
+// settle deletes the decisions that are about the route's payments.
+func (c Config) settle(ctx context.Context, left map[string]Decision) (refusals []error, _ error) {
+	err := c.eachDoubted(ctx, func(b store.Batch, doubts []Doubt) error {
 		var all []settlement
 		for i := range doubts {
 			d := &doubts[i]
@@ -33,7 +46,7 @@ func Settle(ctx context.Context, config Config, decisions map[string]payment.Dec
 				delete(left, d.ID)
 			}
 		}
-		err := config.carryOut(ctx, b.Number, all)
+		err := c.carryOut(ctx, b.Number, all)
 		for i := range all {
 			if all[i].err != nil {
 				refusals = append(refusals, fmt.Errorf("%s is still in doubt: %w", all[i].id, all[i].err))
@@ -41,10 +54,7 @@ func Settle(ctx context.Context, config Config, decisions map[string]payment.Dec
 		}
 		return err
 	})
-	if ids := slices.Sorted(maps.Keys(left)); err == nil && len(ids) > 0 {
-		err = fmt.Errorf("nothing has changed for %d of the IDs, such as %s: %w", len(ids), ids[0], store.ErrNotInDoubt)
-	}
-	return errors.Join(append(refusals, err)...)
+	return refusals, err
 }
 
 // settlement is what a decision does to one payment.

@@ -400,7 +400,7 @@ func TestNothingIsPaidAgainWhileTheNodesCannotShowWhetherARepairIsDue(t *testing
 		must.Get(nodes.Send(t.Context(), gatewaytest.Treasury, client.Deposit(suspect, dollar, "on its way")))
 		link.PruneLogs()
 		config := recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, Out: t.Output()}
-		err := recovery.Settle(t.Context(), config, map[string]payment.Decision{answers[0].Payment.ID: payment.Unpaid})
+		err := recovery.Settle(t.Context(), map[string]payment.Decision{answers[0].Payment.ID: payment.Unpaid}, config)
 		if err == nil || !strings.Contains(err.Error(), "whether a repair is due") {
 			t.Errorf("paying it again gets %v", err)
 		}

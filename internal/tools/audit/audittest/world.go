@@ -56,6 +56,14 @@ func NewDeep(t testing.TB, depths [3]uint32, users ...common.Address) *World {
 	return blank(t).deploy(depths, protocol.NoTag, false, users)
 }
 
+// NewApart is NewDeep on two other chains, whose IDs are firstID and the next.
+func NewApart(t testing.TB, firstID uint64, depths [3]uint32, users ...common.Address) *World {
+	w := blank(t)
+	w.Ashgrove.Chain, w.Brindle.Chain = evmtest.NewChain(firstID, w.clock), evmtest.NewChain(firstID+1, w.clock)
+	w.Deployment = evmtest.Deployment(Admin, firstID, firstID+1)
+	return w.deploy(depths, protocol.NoTag, false, users)
+}
+
 // NewTagged is New for ledgers that are final by a tag, which the test moves with evmtest.Chain.Finalized.
 func NewTagged(t testing.TB, users ...common.Address) *World {
 	return blank(t).deploy([3]uint32{1, 1, 1}, protocol.TagFinalized, false, users)
