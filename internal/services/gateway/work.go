@@ -40,18 +40,24 @@ type Worker struct {
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 
+	store atomic.Pointer[store.Store] // nil until it is open
 	// These say why the database cannot be used, why it takes no payments, and why the ledgers cannot be read.
 	database, writes, ledgers lastError
 }
 
 // Ready returns why the route's /readyz fails, or nil.
 func (w *Worker) Ready() error {
-	return errors.Join(w.database.get(), w.writes.get(), w.ledgers.get())
+	writes := w.writes.get()
+	if db := w.store.Load(); db != nil {
+		writes = cmp.Or(db.Fault(), writes)
+	}
+	return errors.Join(w.database.get(), writes, w.ledgers.get())
 }
 
 // prepare returns what the API needs of the route, and the tasks that do its work.
 func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*intake.Route, []task) {
 	db.RequireWitness()
+	w.store.Store(db)
 	_ = w.database.set(fmt.Errorf("it has yet to compare its database with a new block of %s", w.Deployment.Name(store.Witness)))
 	payer := treasury.New(treasury.Config{Client: w.Bridge, Key: w.Key, Store: db, Float: w.Float, Log: w.Log, Registry: w.Metrics})
 	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers}
