@@ -40,13 +40,14 @@ func (f *fixture) statement(account common.Address, p period) (statement *transf
 func (f *fixture) moved(side protocol.Side, account common.Address, p period) (out, in protocol.Amount) {
 	end := f.Deployment.End(side)
 	party := [...]common.Address{end.Custodian, {}}[side]
+	forwarder := [...]common.Address{end.Forwarder, {}}[side]
 	for _, block := range f.ledger(side).Blocks {
 		for i := 0; p.has(block.Time) && i < len(block.Logs); i++ {
 			switch event, err := audittest.Dollar.UnpackTransferEvent(&block.Logs[i]); {
 			case err != nil || block.Logs[i].Address != end.Token:
 			case event.From == account && event.To == party:
 				out += amountOf(event.Value)
-			case event.To == account && event.From == party:
+			case event.To == account && (event.From == party || event.From == forwarder):
 				in += amountOf(event.Value)
 			}
 		}
@@ -71,12 +72,13 @@ func (f *fixture) somePeriods() []period {
 }
 
 // expectTrueStatements compares statements with the tokens' events, and with those of an index that has no tallies.
-func (f *fixture) expectTrueStatements() {
+func (f *fixture) expectTrueStatements(others ...common.Address) {
 	f.t.Helper()
+	accounts := append([]common.Address{alice, bob, carol}, others...)
 	plain := f.replica()
 	plain.now()
 	for _, p := range f.somePeriods() {
-		for _, account := range []common.Address{alice, bob, carol} {
+		for _, account := range accounts {
 			got, err := f.statement(account, p)
 			if isPruned := p.from < f.store.Horizon().Time; isPruned != errors.Is(err, ErrPruned) {
 				f.t.Fatalf("%v gives %v at the horizon %v", p, err, f.store.Horizon())
@@ -93,7 +95,7 @@ func (f *fixture) expectTrueStatements() {
 				if out, in := f.moved(side, account, p); b.Sent.Amount != out || b.PaidIn() != in {
 					f.t.Fatalf("in %v, %s sent %s and got %s on %s, but the statement has %+v", p, account, out, in, side, b)
 				}
-				if b.InFlightBefore.Amount+b.Sent.Amount != b.Delivered.Amount+b.Refunded.Amount+b.Owed.Amount+b.Voided.Amount+b.InFlight.Amount ||
+				if b.InFlightBefore.Amount+b.Sent.Amount != b.Delivered.Amount+b.PassedOn.Amount+b.Refunded.Amount+b.Owed.Amount+b.Voided.Amount+b.InFlight.Amount ||
 					b.InFlightBefore != before.Book(side).InFlight || b.Debt.Opening != before.Book(side).Debt.Closing {
 					f.t.Fatalf("%v of %s on %s is\n%+v\nafter\n%+v", p, account, side, b, before.Book(side))
 				}
@@ -101,9 +103,15 @@ func (f *fixture) expectTrueStatements() {
 		}
 	}
 	_, books, err := f.End(protocol.Ashgrove).StatusAndBooks(f.t.Context(), f.Ashgrove.Tip().Hash)
-	last, lastErr := f.statement(carol, period{f.store.Horizon().Time, maxTime})
-	if f.Must(errors.Join(err, lastErr)); last.Ashgrove.Debt.Closing != amountOf(books.Owed) {
-		f.t.Fatalf("the Escrow owes %s, and the statement has %+v", amountOf(books.Owed), last.Ashgrove.Debt)
+	f.Must(err)
+	var owed protocol.Amount
+	for _, account := range accounts {
+		last, err := f.statement(account, period{f.store.Horizon().Time, maxTime})
+		f.Must(err)
+		owed += last.Ashgrove.Debt.Closing
+	}
+	if owed != amountOf(books.Owed) {
+		f.t.Fatalf("the Escrow owes %s, and the statements have %s", amountOf(books.Owed), owed)
 	}
 }
 

@@ -41,8 +41,8 @@ func each(t *testing.T, test func(t *testing.T, f *fixture)) {
 	databasetest.Each(t, func(t *testing.T, fresh func() string) { test(t, newFixture(t, fresh)) })
 }
 
-func newFixture(t *testing.T, fresh func() string) *fixture {
-	f := &fixture{World: audittest.NewDeep(t, [3]uint32{2, 3, 4}, alice, bob), t: t, fresh: fresh}
+func newFixture(t *testing.T, fresh func() string, others ...common.Address) *fixture {
+	f := &fixture{World: audittest.NewDeep(t, [3]uint32{2, 3, 4}, append(others, alice, bob)...), t: t, fresh: fresh}
 	f.Brindle.Pass(1)
 	f.open(fresh())
 	return f
