@@ -23,7 +23,8 @@ func (g *gatewayFlags) register(command *cobra.Command, purpose string) {
 	command.Flags().StringVar(&g.apiKeyFile, "api-key-file", "", "the `file` with the gateway's API key (default $TRESTLE_API_KEY has the key)")
 }
 
-func (g *gatewayFlags) open() (_ *payments.Client, err error) {
+// open returns a client of one route. No name means the first.
+func (g *gatewayFlags) open(route string) (_ *payments.Client, err error) {
 	secret := []byte(os.Getenv("TRESTLE_API_KEY"))
 	if g.apiKeyFile != "" {
 		if secret, err = fsutil.ReadText(g.apiKeyFile); err != nil {
@@ -33,5 +34,5 @@ func (g *gatewayFlags) open() (_ *payments.Client, err error) {
 	if len(secret) == 0 {
 		return nil, errors.New("--gateway needs an API key, in --api-key-file or $TRESTLE_API_KEY")
 	}
-	return payments.Open(payments.Config{URLs: g.urls, APIKey: strings.TrimSpace(string(secret))})
+	return payments.Open(payments.Config{URLs: g.urls, Route: route, APIKey: strings.TrimSpace(string(secret))})
 }

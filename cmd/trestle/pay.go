@@ -22,11 +22,11 @@ import (
 
 // paying is a run of a payroll, as the flags describe it.
 type paying struct {
-	gateway                  gatewayFlags
-	burn, yes, dryRun, check bool
-	areNew, hasRouteFlag     bool
-	newSince                 time.Time
-	answers                  io.Reader
+	gateway                        gatewayFlags
+	burn, fast, yes, dryRun, check bool
+	areNew, hasRouteFlag           bool
+	newSince                       time.Time
+	answers                        io.Reader
 }
 
 func payCommand() *cobra.Command {
@@ -36,7 +36,7 @@ func payCommand() *cobra.Command {
 		Short: "Pay each row of a CSV file once",
 		Long: `Pay each row of a CSV file once.
 
-FILE has the columns recipient, amount, reference and payer, which has the address of the account that pays.
+FILE has the columns recipient, amount and reference.
 The command checks all of it, shows what is unpaid, and asks before it sends. It writes each row's result
 beside the file: payroll.csv gets payroll.results.csv.
 Running it again pays only what is unpaid, even after a crash or an edit.`,
@@ -46,6 +46,7 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 	})
 	flags := command.Flags()
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, for a file whose column direction says payouts")
+	flags.BoolVar(&p.fast, "fast", false, "offer the deposits to fillers, and pay their fees on top of the amounts")
 	p.gateway.register(command, "pay from the treasury of")
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows for whose recipients the file had other rows before")
 	registerNewSince(flags, &p.newSince, "what is unpaid")
@@ -53,6 +54,7 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
 	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")
 	command.MarkFlagsMutuallyExclusive("dry-run", "check")
+	command.MarkFlagsMutuallyExclusive("fast", "gateway")
 
 	withLedgers := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -84,7 +86,7 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	}
 	defer engine.Close()
 	options := payroll.Options{Bridge: engine, Path: path, Rows: rows, Payer: payroll.PayerOn(engine.Route, common.Address{}, protocol.Deposits), Say: w.say}
-	options.NewPayments, options.NewSince = p.areNew, p.newSince
+	options.Fast, options.NewPayments, options.NewSince = p.fast, p.areNew, p.newSince
 	if w.file.CacheDir == "" {
 		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
 	}
@@ -130,7 +132,7 @@ func (p *paying) chooseChannel(ctx context.Context, w *wallet, options *payroll.
 	switch {
 	case len(p.gateway.urls) > 0:
 		var gateway *payments.Client
-		if gateway, err = p.gateway.open(); err != nil {
+		if gateway, err = p.gateway.open(options.Payer.Route); err != nil {
 			return usageError(err)
 		}
 		options.Channel, options.Payer.Address, err = payroll.Gateway(ctx, gateway, w.file.Deployment)

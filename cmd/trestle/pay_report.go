@@ -50,7 +50,7 @@ func (w *wallet) listProblems(err error) error {
 func describeSums(run *payroll.Run, names map[payroll.Result]string) string {
 	var text strings.Builder
 	line := func(name string, sum payroll.Sum) {
-		fmt.Fprintf(&text, "  %-12s %7d rows  %s\n", name, sum.Rows, sum.Amount)
+		fmt.Fprintf(&text, "  %-13s %7d rows  %s\n", name, sum.Rows, sum.Amount)
 	}
 	total, sums := payroll.Tally(run.Rows)
 	line("total", total)

@@ -23,7 +23,7 @@ func (f *statementFlags) runForGateway(ctx context.Context, out, warnings io.Wri
 	if err != nil {
 		return usageError(err)
 	}
-	gateway, err := f.gateway.open()
+	gateway, err := f.gateway.open(f.nodes.route)
 	if err != nil {
 		return usageError(err)
 	}

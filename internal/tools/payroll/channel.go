@@ -18,6 +18,8 @@ import (
 type Channel interface {
 	// reserve is how much of the payer's tokens the channel will not spend.
 	reserve(protocol.Direction) protocol.Amount
+	// sendsRows reports whether the contracts that record rows will record those that the channel sends.
+	sendsRows() bool
 	// admit refuses rows that are over the channel's own limits. The payer has so much to spare, which is enough for them alone.
 	admit(_ context.Context, _ protocol.Direction, _ []*Row, spare protocol.Amount) error
 	// announce gives rows the Detail that must be on record before they are offered.
@@ -47,17 +49,23 @@ func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []
 	return err
 }
 
+func (direct) sendsRows() bool { return true }
+
 func (direct) announce([]*Row) {}
 
 func (direct) refused(row *Row, why string) { row.giveUp(why) }
 
 func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
-	if len(rows) > client.MaxBatch { // Each batch is judged without the others.
+	size := client.MaxBatch
+	if len(rows) > 0 && rows[0].order(direction).IsRow {
+		size = sending.MaxRows
+	}
+	if len(rows) > size { // Each batch is judged without the others.
 		if err := d.admit(ctx, direction, rows, 0); err != nil {
 			return err
 		}
 	}
-	return d.send(ctx, direction, rows, client.MaxBatch)
+	return d.send(ctx, direction, rows, size)
 }
 
 // send sends batches of a size at once, and halves any that the nodes find too large.

@@ -53,11 +53,7 @@ func Load(path string) ([]*Row, error) {
 	if err != nil {
 		return nil, refuse("%w", err)
 	}
-	rows, err := parse(text)
-	if err == nil && rows[0].named.Address == (common.Address{}) {
-		return nil, errNoPayer(path)
-	}
-	return rows, err
+	return parse(text)
 }
 
 func parse(text []byte) ([]*Row, error) {

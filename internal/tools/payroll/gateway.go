@@ -41,7 +41,7 @@ func newGateway(client *payments.Client, account payments.Account) *gateway {
 	return &gateway{client, account, map[*Row]int{}, map[*Row]bool{}}
 }
 
-// Gateway returns one run's channel through a gateway, and the account that it pays from.
+// Gateway returns one run's channel through a gateway, given a client of the run's route, and the account that it pays from.
 func Gateway(ctx context.Context, client *payments.Client, bridge protocol.Deployment) (_ Channel, treasury common.Address, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
@@ -62,6 +62,8 @@ func (g *gateway) reserve(direction protocol.Direction) protocol.Amount {
 	}
 	return 0
 }
+
+func (*gateway) sendsRows() bool { return false }
 
 var paymentID = regexp.MustCompile(`pay_[0-9a-f]{16,}`)
 

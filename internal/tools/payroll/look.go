@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -84,6 +85,9 @@ func (r *Run) review(ctx context.Context, rows []*Row, hasCaughtUp bool) (transf
 			}
 		}
 	}
+	if err := r.addOthers(ctx, rows, outcomes); err != nil {
+		return asOf, err
+	}
 	if hasAny, err := r.endVanished(ctx, rows, outcomes); err != nil {
 		return asOf, err
 	} else if hasAny && !hasCaughtUp { // Nodes that lag lack a payment too.
@@ -132,6 +136,8 @@ func (r *Run) addOpposite(ctx context.Context, rows []*Row, outcomes []Outcome) 
 		if other.isInstant {
 			other.Payer = r.Payer
 			outcomes[places[i]] = other
+		} else if other.other != (Payer{}) && outcomes[places[i]].other == (Payer{}) {
+			outcomes[places[i]] = Outcome{Result: Sent, Payer: r.Payer, Detail: other.Detail, other: other.other}
 		} else {
 			unpaid[i].isPaidOpposite = other.Tx != common.Hash{} && other.Result != Conflict
 		}
@@ -173,6 +179,9 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 	switch {
 	case verdict.Err == nil:
 		return Outcome{Result: Pending, Payer: payer}
+	case verdict.Obstacle == sending.RowPaid:
+		other := Payer{verdict.Payer.Account, payer.Direction, payer.Route}
+		return Outcome{Result: Sent, Payer: payer, Detail: verdict.Err.Error(), other: other}
 	case use == nil:
 		return Outcome{Result: Failed, Payer: payer, Detail: verdict.Err.Error()}
 	case use.Payment == nil:
@@ -181,7 +190,7 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 	paid := use.Payment
 	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, block: paid.Block, isFinal: use.Final, isInstant: paid.Instant}
 	switch {
-	case paid.To != row.Recipient || paid.Amount != row.Amount:
+	case paid.Route != "" || paid.LastChain != 0 || !row.pays(paid.To, paid.Amount-protocol.Offer{FeeBps: paid.FillFeeBps}.Fee(paid.Amount)):
 		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
 	case !use.Final:
 	case paid.Instant:
@@ -217,7 +226,7 @@ func resultOf(t *transfer.Transfer) (_ Result, detail string) {
 		return Sent, fmt.Sprintf("its stage is %s, and it waits for: %s", t.Stage, t.Reason)
 	case !t.Final():
 		return Sent, fmt.Sprintf("its stage is %s, which is not final yet", t.Stage)
-	case t.Stage == transfer.Minted || t.Stage == transfer.Released || t.Void.Outcome == transfer.VoidPaid:
+	case t.Spendable() || t.Void.Outcome == transfer.VoidPaid:
 		return Paid, ""
 	case t.Stage == transfer.Refunded || t.Void.Outcome == transfer.VoidRefunded:
 		return Refunded, "it was not minted, and went back to the payer; to pay it again, give it a new reference"

@@ -177,7 +177,7 @@ func TestALookUpThatTheNodesFailIsMadeAgain(t *testing.T) {
 }
 
 func TestBatchesThatTogetherOutlastTheCapsAreNotSent(t *testing.T) {
-	inOffice(t, func(o *office) {
+	withoutRows(t, func(o *office) { // A row has the longest lifetime, which these caps do not outlast.
 		const daily = 500_000 * dollar
 		o.With(func(w *audittest.World) {
 			w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(bridge.PackCaps(protocol.CapLimits{Daily: daily, Burst: 1 << 50, Refill: time.Hour}))))

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// References are per payer, so two payers would each pay a row. A file therefore names its one payer, and every copy of it meets
-// the same references. A row passes to another payer only once the ledger has cancelled it for the first.
+// References are per payer, so where the contracts record no rows, two payers would each pay a row. A file there names its one
+// payer, and every copy of it meets the same references. A row passes to another payer only once the ledger has cancelled it for the first.
 
 // errNoPayer says what to add to a file, and who has run it, if its results show that.
 func errNoPayer(path string) error {
@@ -45,8 +45,10 @@ func (r *Run) checkNamed() error {
 	case route.Name != r.Bridge.Route.Name:
 		return refuse("the file's rows take the route %s, and this run would take %s. Each route has its own references, so a file names its route in a column route",
 			route.Name, r.Bridge.Route.Name)
-	case named.Address != r.Payer.Address:
-		return refuse("the file names another payer: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
+	case named.Address == common.Address{} && !(r.hasRows[r.Payer.Direction.Source()] && r.Channel.sendsRows()):
+		return errNoPayer(r.Path)
+	case named.Address != common.Address{} && named.Address != r.Payer.Address:
+		return refuse("the file names another payer: %s, and not %s. It may have rows on their way, which could be paid twice.\n"+
 			"Run it as that payer. To hand it over, cancel its unpaid rows with that account's key, change the column payer, and put %[1]s in a column earlier_payer",
 			named.Address, r.Payer.Address)
 	case named.Direction != r.Payer.Direction:

@@ -29,15 +29,22 @@ func (o *office) cancelAs(key client.Key, direction protocol.Direction, referenc
 	must.Get(o.Bridge.Cancel(o.ctx, key, direction, client.Text(reference)))
 }
 
-func TestAFileThatNamesNoPayerIsRefused(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "wages.csv")
-	for _, text := range []string{header + "ANA,5,a\n", "payer," + header + "Acme Ltd,ANA,5,a\n", "direction," + header + "deposits,ANA,5,a\n"} {
-		_, err := Load(written(t, path, text))
-		expectRefusal(t, err, "does not name its payer")
-	}
-	written(t, ResultsPath(path), string(must.Get(os.ReadFile("testdata/530cbd75-results.csv"))))
-	_, err := Load(path)
-	expectRefusal(t, err, "shows that 0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e (deposits) has run it")
+func (o *office) refusesFile(text, phrase string) {
+	o.t.Helper()
+	_, err := o.planFile(text)
+	expectRefusal(o.t, err, phrase)
+}
+
+func TestAFileThatNamesNoPayerIsRefusedWhereNoRowsAreRecorded(t *testing.T) {
+	withoutRows(t, func(o *office) {
+		for _, text := range []string{header + "ANA,5,a\n", "payer," + header + "Acme Ltd,ANA,5,a\n", "direction," + header + "deposits,ANA,5,a\n"} {
+			o.refusesFile(text, "does not name its payer")
+		}
+		written(o.t, ResultsPath(o.Path), string(must.Get(os.ReadFile("testdata/530cbd75-results.csv"))))
+		o.refusesFile(header+"ANA,5,a\n", "shows that 0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e (deposits) has run it")
+		o.Fast = true
+		o.refuses("ANA,5,a\n", "do not support fast deposits")
+	})
 }
 
 func TestARowThatWaitsInAnotherMachinesMempoolIsPaidOnce(t *testing.T) {
@@ -77,7 +84,7 @@ func TestARowPassesToAnotherPayerOnlyOnceTheLedgerHasCancelledIt(t *testing.T) {
 }
 
 func TestACopyOfAFileThatWasHandedOverPaysNoRowAgainOnAnotherMachine(t *testing.T) {
-	inOffice(t, func(o *office) {
+	withoutRows(t, func(o *office) {
 		const rows = "ANA,5,a\nBEN,6,b\n"
 		o.pay("ANA,5,a\n")
 		o.cancelAs(clerk, protocol.Deposits, "b")
@@ -88,16 +95,14 @@ func TestACopyOfAFileThatWasHandedOverPaysNoRowAgainOnAnotherMachine(t *testing.
 		must.NoError(o.t, must.Get(Plan(o.ctx, options)).Pay(o.ctx))
 		o.expectSent(2)
 
-		_, err := Load(written(o.t, o.Path, header+rows))
-		expectRefusal(o.t, err, fmt.Sprintf("shows that %s has run it. It also needs a column earlier_payer, with %s", o.Payer, clerk.Address()))
+		o.refusesFile(header+rows, fmt.Sprintf("shows that %s has run it. It also needs a column earlier_payer, with %s", o.Payer, clerk.Address()))
 	})
 }
 
 func TestTheHintNamesTheAccountThatTookAFileOver(t *testing.T) {
 	path := written(t, filepath.Join(t.TempDir(), "wages.csv"), header+"ANA,5,a\nBEN,6,b\n")
 	written(t, ResultsPath(path), "reference,recipient,amount,result,payer,direction\na,ANA,5,pending,BEN,deposits\nb,BEN,6,paid,ANA,deposits\n,,,earlier_payer,ANA,deposits\n")
-	_, err := Load(path)
-	expectRefusal(t, err, "shows that "+ben+" (deposits) has run it")
+	expectRefusal(t, errNoPayer(path), "shows that "+ben+" (deposits) has run it")
 }
 
 func TestAFileMayNameSeveralEarlierPayers(t *testing.T) {
@@ -118,10 +123,12 @@ func TestEveryColumnOfEarlierPayersCounts(t *testing.T) {
 	}
 }
 
-func TestACopyWhosePayerWasChangedIsRefusedOnAMachineWithNoRecord(t *testing.T) {
+func TestACopyWhosePayerWasChangedFromAGatewaysIsNotPaidAgain(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		own := o.Options
 		o.useGateway(1_000)
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		o.Options = own
 		knownbug.Expect(o.t, "open-1b", "paid again", o.paysAgain("ANA,5,a\n"))
 	})
 }
@@ -168,7 +175,7 @@ func TestAnotherPayerTakesTheNextMonthWithoutAnyCancellation(t *testing.T) {
 
 // The reason is as 47ddc915 stored it.
 func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
-	inOffice(t, func(o *office) {
+	withoutRows(t, func(o *office) {
 		const row = "ANA,5,a\n"
 		o.elsewhere(o.Options, func() { o.pay(row) })
 		folder, request := o.t.TempDir(), requestOf(protocol.Deposits, &Row{Recipient: common.HexToAddress(ana), Amount: 5 * dollar, Reference: "a"})

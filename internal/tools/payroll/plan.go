@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -24,6 +25,8 @@ type Options struct {
 	Rows    []*Row // as Load returned them; the run updates their outcomes
 	Payer   Payer
 	Channel Channel
+	// Fast offers the rows to fillers, whose fees the payer adds on top.
+	Fast bool
 	// NewPayments is the user's word that a row is another payment, even if the payroll has lost a row for its recipient.
 	NewPayments bool
 	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
@@ -45,6 +48,8 @@ type Run struct {
 	// AsOf names the blocks of the last look-up of references.
 	AsOf transfer.AsOf
 
+	// hasRows tells, for each source, whether its contracts record rows across all payers.
+	hasRows [len(protocol.Sides)]bool
 	earlier []Payer
 	// removed has the rows that the file no longer has, and that may still be paid.
 	removed []*Row
@@ -73,12 +78,15 @@ func Lock(path string) (unlock func(), _ error) {
 // Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
 func Plan(ctx context.Context, options Options) (*Run, error) {
 	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
+	if err := r.readFeatures(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.checkNamed(); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
 	for _, row := range r.Rows {
-		row.run = &r.Options
+		row.run = r
 	}
 	for _, address := range r.Rows[0].named.earlier {
 		for _, direction := range protocol.Directions {
@@ -128,11 +136,30 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	}
 	amounts := make([]protocol.Amount, len(pending))
 	for i, row := range pending {
-		amounts[i] = row.Amount
+		amounts[i] = row.order(r.Payer.Direction).Debit()
 	}
 	cost, err := r.Bridge.Estimate(ctx, r.Payer.Direction, amounts)
 	r.Cost = &cost
 	return r, err
+}
+
+func (r *Run) readFeatures(ctx context.Context) error {
+	for _, source := range protocol.Sides {
+		err := r.patiently(ctx, func() (err error) {
+			r.hasRows[source], err = r.Bridge.Has(ctx, source.Outbound(), bridge.PayrollRows)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if r.Fast && r.Payer.Direction != protocol.Deposits {
+		return refuse("only deposits can be fast")
+	}
+	if r.Fast && !r.hasRows[protocol.Ashgrove] {
+		return refuse("%w", bridge.MissingFeatureError{Feature: bridge.FastDeposits})
+	}
+	return nil
 }
 
 func isPending(row *Row) bool { return row.Result == Pending && !row.isSetAside }
@@ -143,11 +170,14 @@ func (r *Run) CheckMeans(ctx context.Context) error {
 		return nil
 	}
 	pending := those(r.Rows, isPending)
-	due, _ := Tally(pending)
+	var due protocol.Amount
+	for _, row := range pending {
+		due += row.order(r.Payer.Direction).Debit()
+	}
 	source := r.Bridge.Config().Deployment.Name(r.Payer.Direction.Source())
 	spare := r.Held.Tokens - min(r.Held.Tokens, r.Channel.reserve(r.Payer.Direction))
-	if spare < due.Amount {
-		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due.Amount)
+	if spare < due {
+		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due)
 	}
 	// A node takes a transaction only if the payer has its gas limit at its fee cap. That is up to two and a half times its cost, for the rows in flight.
 	needed := new(big.Int).Mul(r.Cost.GasWei, big.NewInt(int64(3*min(len(pending), window))))

@@ -1,6 +1,7 @@
 // Package payroll pays the rows of a CSV file, each once. docs/payrolls.md is its manual.
 //
-// Only the ledger says what is paid: each row's reference is its payer's text reference there. So a run keeps no state that
+// Only the ledger says what is paid: each row's reference is its payer's text reference there, and
+// the newest contracts also record each row across all payers. So a run keeps no state that
 // a later run needs, except the record of its payer, its rows, and which of them it saw leave.
 package payroll
 
@@ -23,20 +24,21 @@ type Result string
 
 // The results.
 const (
-	Pending   Result = "pending"   // the ledger does not show it, though it may be on its way there
-	Sent      Result = "sent"      // it has left the payer, and has not ended for good
-	Paid      Result = "paid"      // the recipient has it, in a final block
-	Reduced   Result = "reduced"   // the recipient has what a wind-down leaves of it
-	Refunded  Result = "refunded"  // the payer has it back
-	Owed      Result = "owed"      // the Escrow keeps it for a recipient whom the dollar blocks
-	Cancelled Result = "cancelled" // the payer has cancelled its reference
-	Conflict  Result = "conflict"  // its reference has paid something else
-	Failed    Result = "failed"    // the bridge or the gateway refuses it
-	Unknown   Result = "unknown"   // it has left the payer, and the ledgers do not show who got it
+	Pending     Result = "pending"       // the ledger does not show it, though it may be on its way there
+	Sent        Result = "sent"          // it has left the payer, and has not ended for good
+	Paid        Result = "paid"          // the recipient has it, in a final block
+	PaidByOther Result = "paid_by_other" // an account that the file does not name has made the very same payment
+	Reduced     Result = "reduced"       // the recipient has what a wind-down leaves of it
+	Refunded    Result = "refunded"      // the payer has it back
+	Owed        Result = "owed"          // the Escrow keeps it for a recipient whom the dollar blocks
+	Cancelled   Result = "cancelled"     // the payer has cancelled its reference
+	Conflict    Result = "conflict"      // its reference has paid something else
+	Failed      Result = "failed"        // the bridge or the gateway refuses it
+	Unknown     Result = "unknown"       // it has left the payer, and the ledgers do not show who got it
 )
 
 // Results lists them all.
-var Results = []Result{Paid, Sent, Pending, Reduced, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
+var Results = []Result{Paid, PaidByOther, Sent, Pending, Reduced, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
 
 // Payer is what has references of its own: an account, in one direction of one route.
 type Payer struct {
@@ -68,13 +70,13 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
-	run            *Options // nil in a line of results
-	spelling       string   // the reference as the file has it
-	named          *payers  // by the file
-	large          *pair    // its amount and the next cell, if on some bridge they could be one amount
-	request        string   // the ID of a gateway's payment that had its reference before this run
-	mayBeSent      bool     // a transaction, or a request that got no answer, may carry it
-	isPaidOpposite bool     // the payer has made this very payment in the other direction
+	run            *Run    // nil in a line of results
+	spelling       string  // the reference as the file has it
+	named          *payers // by the file
+	large          *pair   // its amount and the next cell, if on some bridge they could be one amount
+	request        string  // the ID of a gateway's payment that had its reference before this run
+	mayBeSent      bool    // a transaction, or a request that got no answer, may carry it
+	isPaidOpposite bool    // the payer has made this very payment in the other direction
 
 	left            departure
 	landmarks       []landmark         // all that earlier runs gave it, on whichever deployment
@@ -94,6 +96,7 @@ type Outcome struct {
 	// PaidOut is what arrived of a row that is Reduced, or came back of one that a wind-down has Refunded.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 
+	other      Payer  // the ledger records the row for it
 	block      uint64 // that of Tx
 	isFinal    bool   // no reorg is expected to free its reference
 	isSetAside bool   // it is pending, and this run neither offers it nor waits for it
@@ -108,7 +111,8 @@ func (o Outcome) hasEnded() bool {
 func (r *Row) order(direction protocol.Direction) client.Order {
 	order := client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
 	if r.run != nil {
-		order.NewSince = r.run.NewSince
+		order.NewSince, order.IsRow = r.run.NewSince, r.run.hasRows[direction.Source()]
+		order.Fast = r.run.Fast && direction == protocol.Deposits
 	}
 	return order
 }

@@ -67,7 +67,7 @@ func parseDeparture(line Outcome, left, final string) departure {
 	d := departure{payer: line.Payer}
 	d.at, _ = time.Parse(stampLayout, left)
 	switch line.Result {
-	case Sent, Paid, Reduced, Refunded, Owed, Unknown, earlierPayment:
+	case Sent, Paid, PaidByOther, Reduced, Refunded, Owed, Unknown, earlierPayment:
 		d.at = cmp.Or(d.at, undated)
 	default:
 	}

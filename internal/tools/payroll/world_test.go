@@ -25,6 +25,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -49,10 +50,16 @@ type office struct {
 	said     strings.Builder
 }
 
-func inOffice(t *testing.T, test func(*office)) {
+func inOffice(t *testing.T, test func(*office)) { inOfficeOn(t, audittest.NewDeep, test) }
+
+// withoutRows is inOffice on ends that record no rows.
+func withoutRows(t *testing.T, test func(*office)) { inOfficeOn(t, audittest.NewReleased, test) }
+
+func inOfficeOn(t *testing.T, deploy func(testing.TB, [3]uint32, ...common.Address) *audittest.World, test func(*office)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
+		users := []common.Address{clerk.Address(), gatewaytest.Treasury.Address()}
+		o := &office{t: t, Ledgers: gatewaytest.RunOn(t, deploy(t, gatewaytest.Depths, users...), users...)}
 		time.Sleep(7 * time.Millisecond) // Blocks come at whole seconds, and must not race with the steps of a test.
 		var cancel context.CancelFunc
 		o.ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
@@ -112,7 +119,6 @@ func (o *office) plan(rows string) (*Run, error) {
 	if last, is := o.Channel.(*gateway); is { // A channel serves one run.
 		o.Channel = newGateway(last.client, last.account)
 	}
-	options := o.Options
 	named := cmp.Or(o.named, &o.Payer)
 	text := []byte("earlier_payer,payer,direction,route," + header)
 	var earlier string
@@ -122,7 +128,12 @@ func (o *office) plan(rows string) (*Run, error) {
 	for line := range strings.Lines(rows) {
 		text = fmt.Appendf(text, "%s,%s,%s,%s,%s", earlier, named.Address, named.Direction, named.Route, line)
 	}
-	options.Rows = must.Get(Load(written(o.t, o.Path, string(text))))
+	return o.planFile(string(text))
+}
+
+func (o *office) planFile(text string) (*Run, error) {
+	options := o.Options
+	options.Rows = must.Get(Load(written(o.t, o.Path, text)))
 	run, err := Plan(o.ctx, options)
 	if err == nil {
 		err = run.CheckMeans(o.ctx)

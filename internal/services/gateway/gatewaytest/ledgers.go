@@ -145,14 +145,18 @@ func (l *Ledgers) delivery(to protocol.Side) []evmtest.Tx {
 
 func (l *Ledgers) queued(direction protocol.Direction, after protocol.Checkpoint) (entries []bridge.Queued) {
 	contracts := l.world.End(direction.Source())
+	mayBeNew := func(log types.Log) bool {
+		return log.Topics[0] == bridge.QueuedTopic &&
+			common.Hash(log.Data).Big().Uint64()+uint64(len(log.Data)/protocol.PaymentSize) >= after[log.Topics[1].Big().Uint64()].Count
+	}
 	for _, block := range l.world.Source(direction).Blocks {
-		for i := range block.Logs {
-			log := &block.Logs[i]
-			if log.Topics[0] != bridge.QueuedTopic ||
-				common.Hash(log.Data).Big().Uint64()+uint64(len(log.Data)/protocol.PaymentSize) < after[log.Topics[1].Big().Uint64()].Count {
-				continue
-			}
-			run, _ := contracts.ParseQueued(log)
+		if !slices.ContainsFunc(block.Logs, mayBeNew) {
+			continue
+		}
+		runs, _ := contracts.ParseRuns(slices.DeleteFunc(slices.Clone(block.Logs), func(log types.Log) bool {
+			return !slices.Contains(contracts.Ends(), log.Address) || !slices.Contains(bridge.QueueTopics, log.Topics[0])
+		}))
+		for _, run := range runs {
 			entries = append(entries, slices.DeleteFunc(run.Queued(), func(q bridge.Queued) bool { return q.Number() <= after[q.Lane].Count })...)
 		}
 	}

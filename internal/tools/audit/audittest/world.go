@@ -64,6 +64,11 @@ func NewApart(t testing.TB, firstID uint64, depths [3]uint32, users ...common.Ad
 	return w.deploy(depths, protocol.NoTag, false, users)
 }
 
+// NewReleased is NewDeep with the ends of commit 47ddc915.
+func NewReleased(t testing.TB, depths [3]uint32, users ...common.Address) *World {
+	return blank(t).of(bridge.Release47ddc915).deploy(depths, protocol.NoTag, false, users)
+}
+
 // NewTagged is New for ledgers that are final by a tag, which the test moves with evmtest.Chain.Finalized.
 func NewTagged(t testing.TB, users ...common.Address) *World {
 	return blank(t).deploy([3]uint32{1, 1, 1}, protocol.TagFinalized, false, users)
