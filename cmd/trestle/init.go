@@ -29,7 +29,9 @@ type initFacts struct {
 	Chains []chainFacts
 	// OwnKeys are the routes that cannot use [key], if the role needs a key for each route.
 	OwnKeys []string
-	Feeds   []string
+	// HasOnward is set if the network has several routes.
+	HasOnward bool
+	Feeds     []string
 	// HasOneDisk gives a gateway SQLite.
 	HasOneDisk bool
 }

@@ -47,6 +47,7 @@ func (l *initLedgers) describe(ctx context.Context, file string, facts *initFact
 	if err != nil {
 		return err
 	}
+	facts.HasOnward = len(network) > 1
 	served, err := l.served(network)
 	if err != nil {
 		return usageError(err)

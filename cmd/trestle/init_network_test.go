@@ -45,6 +45,9 @@ func TestInitWritesEachRolesFileForANetwork(t *testing.T) {
 	if !slices.Equal(counts, []int{3, 3, 3, 2}) { // A client moves the route in use to its [brindle].
 		t.Errorf("the files have %v routes", counts)
 	}
+	if key := must.Get(loadKeyTable("etc/coordinator.toml", "", false, true)); key != must.Get(coordinator.LoadConfig("etc/coordinator.toml")).Onward.Key {
+		t.Errorf("`keys new --onward` makes %+v", key)
+	}
 	config := must.Get(monitor.LoadConfig("etc/monitor.toml"))
 	if op := config.Routes["op"]; config.Ashgrove.URLs[0] != "ws://home?key=a,b" || op.MinFinalityTime.Duration == 0 || config.Routes["cedar"].MinBlockTime.Duration != 0 {
 		t.Errorf("the monitor has %+v", config)
@@ -66,7 +69,7 @@ func TestInitGivesEachChosenRouteAKey(t *testing.T) {
 		served := must.Get(config.Routes.Served(must.Get(configfile.LoadNetwork(config.Deployment)), config.Brindle))
 		var files []string
 		for i, key := range must.Get(daemon.RouteKeys(served, config.Key, monitor.RouteConfig.OwnKey)) {
-			if files = append(files, key.Keystore); len(served) > 1 && !served[i].IsFirst && must.Get(loadKeyTable("filled", served[i].Name, false)) != key {
+			if files = append(files, key.Keystore); len(served) > 1 && !served[i].IsFirst && must.Get(loadKeyTable("filled", served[i].Name, false, false)) != key {
 				t.Errorf("`keys new --route %s` makes another key", served[i].Name)
 			}
 		}

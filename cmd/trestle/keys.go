@@ -27,12 +27,14 @@ func keysCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&path, "config", "", "the TOML `file` whose [key] is meant")
 	_ = command.MarkPersistentFlagRequired("config")
 	isSponsor := command.PersistentFlags().Bool("sponsor", false, "act on a gateway's [sponsor_key] instead")
+	isOnward := command.PersistentFlags().Bool("onward", false, "act on a coordinator's [onward.key] instead")
 	route := command.PersistentFlags().String("route", "", "act on the key in [route.`NAME`] instead")
+	command.MarkFlagsMutuallyExclusive("onward", "route")
 	show := func(use, summary string, get func(keys.Config) (keys.Key, error)) *cobra.Command {
 		return &cobra.Command{
 			Use: use, Short: summary, Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
-				config, err := loadKeyTable(path, *route, *isSponsor)
+				config, err := loadKeyTable(path, *route, *isSponsor, *isOnward)
 				if err != nil {
 					return err
 				}
@@ -59,10 +61,11 @@ type keyTables struct {
 // keysOfFile is all that is read of a file here, since the rest cannot be complete before the keys exist.
 type keysOfFile struct {
 	keyTables
+	Onward keyTables            `toml:"onward"`
 	Routes map[string]keyTables `toml:"route"`
 }
 
-func loadKeyTable(path, route string, isSponsor bool) (keys.Config, error) {
+func loadKeyTable(path, route string, isSponsor, isOnward bool) (keys.Config, error) {
 	var file keysOfFile
 	text, err := fsutil.ReadText(path)
 	if err != nil {
@@ -72,7 +75,9 @@ func loadKeyTable(path, route string, isSponsor bool) (keys.Config, error) {
 		return keys.Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	tables, isKnown := file.Routes[strings.ToLower(route)]
-	if route == "" {
+	if isOnward {
+		tables = file.Onward
+	} else if route == "" {
 		tables = file.keyTables
 	} else if !isKnown {
 		return keys.Config{}, fmt.Errorf("%s has no [route.%s]; it has the routes %v", path, route, slices.Sorted(maps.Keys(file.Routes)))

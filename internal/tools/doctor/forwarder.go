@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/protocol"
 )
 
@@ -32,5 +34,20 @@ func (r *Report) checkForwarder(ctx context.Context, vault *ledgerView, network 
 	}
 	if len(*r) == before {
 		r.fine(subject, "its Forwarder reaches every other route")
+	}
+}
+
+// checkCarrier checks a coordinator's [onward.key] against one route, whose own key is that of deliverer.
+func (r *Report) checkCarrier(ctx context.Context, vault *ledgerView, config coordinator.Config, carrier *common.Address, deliverer common.Address) {
+	const subject, fix = "onward.key", "name a key of its own in [onward.key], and make it with `trestle keys new --onward`"
+	switch isOneOfMany := len(config.Routes) > 1 || len(config.Routes) == 1 && config.Brindle.IsSet(); {
+	case vault.Forwarder == common.Address{}:
+	case config.Onward.Key == keys.Config{} && isOneOfMany:
+		r.add(Fault, subject, fix, "a coordinator of several routes needs a key for their onward transfers")
+	case carrier == nil:
+	case *carrier == deliverer:
+		r.add(Fault, subject, fix, "it is also this route's key")
+	default:
+		r.checkBalance(ctx, vault, subject, *carrier, vault.spending.gas)
 	}
 }

@@ -95,7 +95,7 @@ func (r *Report) checkAccount(ctx context.Context, e *ledgerView, account *commo
 	if wanted == pauses && isMonitor {
 		gas = cmp.Or(r.checkPause(ctx, e, *account), gas)
 	}
-	r.checkBalance(ctx, e, *account, gas)
+	r.checkBalance(ctx, e, e.side.String()+" fees", *account, gas)
 	r.checkSending(ctx, e, gas)
 }
 

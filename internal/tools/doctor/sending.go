@@ -34,8 +34,7 @@ func (r *Report) checkPause(ctx context.Context, e *ledgerView, account common.A
 	return gas
 }
 
-func (r *Report) checkBalance(ctx context.Context, e *ledgerView, account common.Address, gas uint64) {
-	subject := e.side.String() + " fees"
+func (r *Report) checkBalance(ctx context.Context, e *ledgerView, subject string, account common.Address, gas uint64) {
 	balance, balanceErr := e.nodes.Balance(ctx, account, e.head.Hash)
 	tip, tipErr := e.nodes.SuggestTip(ctx)
 	if r.fault(subject, cmp.Or(balanceErr, tipErr), "use a node that serves eth_getBalance and eth_maxPriorityFeePerGas") {

@@ -5,12 +5,15 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/internal/services/monitor"
 	"trestle.example/trestle/internal/services/signer"
+	"trestle.example/trestle/protocol"
 )
 
 // These defaults apply to services that configure no such limits.
@@ -41,14 +44,22 @@ func Coordinator(ctx context.Context, path string) Report {
 	paying := func(l coordinator.LedgerConfig) ledgerSettings {
 		return ledgerSettings{urls: l.URLs, maxHeadAge: usualHeadAge, skew: usualSkew, spending: inBatches(l.MaxTxGas, l.MaxFeeGwei)}
 	}
-	route := func(r coordinator.RouteConfig) routeSettings {
-		return routeSettings{ledgerSettings: paying(r.LedgerConfig), key: r.Key}
+	var onward Report
+	var carrier *common.Address
+	if err == nil && config.Onward.Key != (keys.Config{}) {
+		carrier = onward.checkKey("onward.key", "trestle keys new --onward", &config.Onward.Key)
 	}
-	return target{
+	own := func(r *Report, _ protocol.Route, account common.Address, views []*ledgerView) {
+		r.checkCarrier(ctx, views[protocol.Ashgrove], config, carrier, account)
+	}
+	route := func(r coordinator.RouteConfig) routeSettings {
+		return routeSettings{ledgerSettings: paying(r.LedgerConfig), key: r.Key, own: own}
+	}
+	return append(target{
 		deployment: config.Deployment, key: &config.Key, hasKeyForEachRoute: true, role: delivers, ops: config.Ops,
 		home: paying(config.Ashgrove), brindle: route(config.Brindle), routes: settingsOf(config.Routes, route),
 		feeds: config.Signers, feedsCA: config.SignersCA,
-	}.check(ctx, err)
+	}.check(ctx, err), onward...)
 }
 
 // inBatches is the spending of a service that sends many large transactions.

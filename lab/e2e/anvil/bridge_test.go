@@ -88,6 +88,7 @@ func (w *world) play(token *keys.PKCS11) {
 		{"dollars", w.issueDollars},
 		{"deploy", w.deploy},
 		{"the doctor's findings", w.consultTheDoctor},
+		{"an onward key", w.lendTheDeployersKey},
 		// Three signers are exactly a quorum, so nothing moves without the keys on the token and in each KMS.
 		{"start", func() { w.launch(signers[:3]...); w.launch("coordinator", "monitor", "api") }},
 		{"mint, release and refund", w.transfer},

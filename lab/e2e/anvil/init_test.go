@@ -81,7 +81,11 @@ func (p *party) initialize(role string) {
 	p.write("config.toml", "")
 	p.expect(1, "exists", "init", role, "--ashgrove", "ethereum", "--brindle", "op")
 	p.must(os.Remove(p.path("config.toml")))
-	p.expect(0, "Wrote", "init", role, "--ashgrove", "ethereum", "--brindle", "op")
+	p.initializeWith(role, "--ashgrove", "ethereum", "--brindle", "op")
+}
+
+func (p *party) initializeWith(role string, flags ...string) {
+	p.expect(0, "Wrote", append([]string{"init", role}, flags...)...)
 	var addresses, feeds []string
 	for _, name := range signers {
 		addresses, feeds = append(addresses, p.parties[name].account.Hex()), append(feeds, "https://"+p.parties[name].public)
@@ -96,7 +100,8 @@ func (p *party) initialize(role string) {
 		{`"0x\w+" # USDC`, fmt.Sprintf("%q #", p.ashgrove.Token)}, {"rehearsal = false", "rehearsal = true"},
 		{"chain_id = 1\n", "chain_id = 31337\n"}, {"chain_id = 10\n", "chain_id = 31338\n"},
 		{"deepest_reorg = 6", "deepest_reorg = 1"}, {`\[8, 16, 32]`, "[2, 3, 4]"}, {`"12s"`, `"1s"`}, {"min_finality_time", "#"},
-		{`"\w+\.json"`, `"key.json"`}, {`"\w+\.password"`, `"password"`},
+		{"DOLLAR_ADDRESS", p.ashgrove.Token.Hex()}, {`name     = ""`, `name = "Test Chain"`}, {`"DEEPEST_REORG"`, "1"}, {`"CONFIRMATIONS"`, "2, 3, 4"},
+		{`\[key]\n.*\n.*\n`, p.keyTable},
 		{`0\.0\.0\.0:\d+`, p.public}, {`127\.0\.0\.1:940\d"`, p.ops + "\"\n[ops.tls]\n" + certificate}, {`# \[tls]`, "[tls]\n" + certificate},
 	} {
 		text = regexp.MustCompile(change[0]).ReplaceAllLiteralString(text, change[1])
