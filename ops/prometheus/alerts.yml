@@ -74,6 +74,25 @@ groups:
         annotations:
           summary: "Route {{ $labels.route }}: {{ $labels.instance }} is out of coin for {{ $labels.direction }}, or will be in a day."
           runbook: docs/runbooks/alerts.md#coordinatorlowoncoin
+      - alert: OnwardWaiting
+        expr: min by (route) (trestle_coordinator_onward_oldest_seconds) > 300
+        labels: { severity: ticket }
+        annotations:
+          summary: "Route {{ $labels.route }}: An onward transfer has waited in the Forwarder for five minutes, and goes back after an hour."
+          runbook: docs/runbooks/alerts.md#onwardwaiting
+      - alert: OnwardNotReturned
+        expr: min by (route) (trestle_coordinator_onward_oldest_seconds) > 3600 + 600
+        labels: { severity: page }
+        annotations:
+          summary: "Route {{ $labels.route }}: An onward transfer is past its hour, and nobody gives it back."
+          runbook: docs/runbooks/alerts.md#onwardnotreturned
+      - alert: OnwardKeyLowOnCoin
+        expr: predict_linear(trestle_coordinator_onward_fee_balance[1h], 24 * 3600) <= 0 or trestle_coordinator_onward_fee_balance < 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is out of coin for onward transfers, or will be in a day."
+          runbook: docs/runbooks/alerts.md#onwardkeylowoncoin
       - alert: BatchesReverting
         expr: >-
           sum without (result) (rate(trestle_coordinator_gas_total{result=~"reverted"}[10m]))

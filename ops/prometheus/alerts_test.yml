@@ -178,6 +178,26 @@ tests:
           - { labels: '{alertname="APIErrors"}', value: 1 }
           - { labels: '{alertname="WebhookFailing"}', value: 1 }
 
+  - name: one route's onward transfers go on, and another's wait for a key without coin
+    interval: 1m
+    input_series:
+      - { series: 'trestle_coordinator_onward_oldest_seconds{route="base",instance="a"}', values: "12x75" }
+      - { series: 'trestle_coordinator_onward_oldest_seconds{route="base",instance="cut off"}', values: "0+60x75" }
+      - { series: 'trestle_coordinator_onward_oldest_seconds{route="cedar",instance="a"}', values: "0+60x75" }
+      - { series: trestle_coordinator_onward_fee_balance, values: "0.001x75" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="OnwardWaiting"}', value: 1 }
+          - { labels: '{alertname="OnwardKeyLowOnCoin"}', value: 1 }
+      - expr: *firing
+        eval_time: 72m
+        exp_samples:
+          - { labels: '{alertname="OnwardWaiting"}', value: 1 }
+          - { labels: '{alertname="OnwardNotReturned"}', value: 1 }
+          - { labels: '{alertname="OnwardKeyLowOnCoin"}', value: 1 }
+
   - name: a receiver that answers every request, but too slowly
     interval: 30s
     input_series:
