@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -49,5 +50,9 @@ func (r *Report) checkCarrier(ctx context.Context, vault *ledgerView, config coo
 		r.add(Fault, subject, fix, "it is also this route's key")
 	default:
 		r.checkBalance(ctx, vault, subject, *carrier, vault.spending.gas)
+		if fee := slices.Max(vault.status.Terms.FeesGwei[:]); fee > config.Onward.MaxVaultFeeGwei {
+			r.add(Warning, subject, "raise max_vault_fee_gwei, if you are willing to pay that for each",
+				"this route's Vault charges up to %d gwei, so this coordinator does not carry larger onward transfers on to it", fee)
+		}
 	}
 }
