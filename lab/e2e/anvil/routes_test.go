@@ -57,6 +57,12 @@ func (w twoRoutes) fund(account common.Address) {
 	w.ashgrove.await(w.ashgrove.send(map[string]any{"to": account, "value": (*hexutil.Big)(new(big.Int).Mul(big.NewInt(1_000), big.NewInt(params.Ether)))}))
 }
 
+func (w twoRoutes) newKey(p *party, flags ...string) common.Address {
+	account := common.HexToAddress(strings.TrimSpace(p.expect(0, "0x", append([]string{"keys", "new"}, flags...)...)))
+	w.fund(account)
+	return account
+}
+
 // deployBoth deploys one bridge, and then adds a route to it.
 func (w twoRoutes) deployBoth() {
 	deployer := w.parties["deployer"]
@@ -70,6 +76,8 @@ func (w twoRoutes) deployBoth() {
 		deployer.expect(0, "", append([]string{"deploy", "--send"}, flags...)...)
 	}
 	deploy(w.brindle)
+	w.must(os.Remove(deployer.path("key.json"))) // Each bridge needs a deployer that has sent nothing.
+	w.newKey(deployer)
 	deploy(w.cedar, "--network", "deployment.toml", "--route", "cedar")
 	network := must.Get(configfile.LoadNetwork(deployer.path("network.toml")))
 	w.ashgrove.End, w.brindle.End, w.cedar.End = network[0].Ashgrove, network[0].Brindle, network[1].Brindle
@@ -87,14 +95,9 @@ func (w twoRoutes) configure() {
 		p.initializeWith(cmp.Or(p.command, "client"), flags...)
 	}
 	coordinator, monitor, admin := w.parties["coordinator"], w.parties["monitor"], w.parties["admin"]
-	newKey := func(p *party, flags ...string) common.Address {
-		account := common.HexToAddress(strings.TrimSpace(p.expect(0, "0x", append([]string{"keys", "new"}, flags...)...)))
-		w.fund(account)
-		return account
-	}
-	newKey(coordinator, "--route", "cedar")
-	newKey(coordinator, "--onward")
-	pauser := newKey(monitor, "--route", "cedar").Hex()
+	w.newKey(coordinator, "--route", "cedar")
+	w.newKey(coordinator, "--onward")
+	pauser := w.newKey(monitor, "--route", "cedar").Hex()
 	monitor.expect(1, "add-monitor "+pauser, "doctor", "monitor")
 	admin.expect(0, "done in block", "admin", "add-monitor", pauser, "--route", "cedar", "--send")
 	admin.expect(0, "done in block", "admin", "connect", "--route", "cedar", "--send", "--wait")
