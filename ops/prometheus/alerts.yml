@@ -75,10 +75,10 @@ groups:
           summary: "Route {{ $labels.route }}: {{ $labels.instance }} is out of coin for {{ $labels.direction }}, or will be in a day."
           runbook: docs/runbooks/alerts.md#coordinatorlowoncoin
       - alert: OnwardWaiting
-        expr: min by (route) (trestle_coordinator_onward_oldest_seconds) > 300
+        expr: min by (route) (trestle_coordinator_onward_oldest_seconds) > 600
         labels: { severity: ticket }
         annotations:
-          summary: "Route {{ $labels.route }}: An onward transfer has waited in the Forwarder for five minutes, and goes back after an hour."
+          summary: "Route {{ $labels.route }}: An onward transfer has waited in the Forwarder for ten minutes, and goes back after an hour."
           runbook: docs/runbooks/alerts.md#onwardwaiting
       - alert: OnwardNotReturned
         expr: min by (route) (trestle_coordinator_onward_oldest_seconds) > 3600 + 600

@@ -57,6 +57,7 @@ type errands struct {
 func (m *Monitor) Overlap(start func(func())) { m.errands.overlap = start }
 
 // begin calls prepare, unless such an errand is out. prepare returns nil if there is nothing to do.
+// SECURITY: each errand has its own budget of replies, so that a flood of logs for one leaves another's proof readable.
 func (e *errands) begin(id errandID, prepare func() errand) {
 	if slices.ContainsFunc(e.out, func(out errandOut) bool { return out.errandID == id }) {
 		return
@@ -64,7 +65,7 @@ func (e *errands) begin(id errandID, prepare func() errand) {
 	if run := prepare(); run != nil {
 		done := make(chan func(time.Time), 1)
 		e.out = append(e.out, errandOut{id, done})
-		e.unsent = append(e.unsent, func(ctx context.Context) error { done <- run(ctx); return nil })
+		e.unsent = append(e.unsent, func(ctx context.Context) error { done <- run(ethrpc.WithBudget(ctx)); return nil })
 	}
 }
 

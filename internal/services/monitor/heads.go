@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 // maxHeadWait is how long a step waits for what it has asked of a ledger's head.
@@ -66,6 +68,6 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 
 func (m *Monitor) beginRead(ctx context.Context, w *watcher, now time.Time) *headRead {
 	read := &headRead{next: *w.follower, began: now}
-	read.ended = m.errands.awaitAtMost(maxHeadWait, func() { read.run(ctx, now) })
+	read.ended = m.errands.awaitAtMost(maxHeadWait, func() { read.run(ethrpc.WithBudget(ctx), now) })
 	return read
 }
