@@ -62,7 +62,7 @@ type Account struct {
 	// BrindleChainID and BackedToken name the bridge that it pays over. A move keeps both.
 	BrindleChainID uint64         `json:"brindle_chain_id"`
 	BackedToken    common.Address `json:"backed_token"`
-	// Balances is missing until the replica has read both ledgers.
+	// Balances is missing until the replica has read both ledgers. An API key that has an account gets neither it nor Queues.
 	Balances *Balances       `json:"balances,omitempty"`
 	Float    protocol.Amount `json:"float"` // the backed tokens that it keeps for instant payments
 	// MaxQueueSeconds is how long it may need to send what is queued, before it answers 429.
@@ -91,6 +91,7 @@ type Queue struct {
 // APIKey is what a caller may do. A limit that is missing does not apply.
 type APIKey struct {
 	Name              string          `json:"name"`
+	Account           string          `json:"account,omitempty"`
 	Scopes            []string        `json:"scopes" nullable:"false"`
 	MaxAmount         protocol.Amount `json:"max_amount,omitzero"`
 	DailyAmount       protocol.Amount `json:"daily_amount,omitzero"`

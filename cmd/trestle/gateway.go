@@ -18,6 +18,7 @@ func gatewayCommand() *cobra.Command {
 
 func apiKeyCommand() *cobra.Command {
 	var scopes []string
+	var account string
 	command := &cobra.Command{
 		Use:     "api-key NAME",
 		Short:   "Make an API key",
@@ -26,6 +27,7 @@ func apiKeyCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			secret, key := intake.NewAPIKey(args[0])
+			key.Account = account
 			for _, scope := range scopes {
 				key.Scopes = append(key.Scopes, intake.Scope(scope))
 			}
@@ -42,6 +44,7 @@ func apiKeyCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&scopes, "scopes", nil, "what the key may do: some of pay, sponsor, read, cancel and screen")
+	command.Flags().StringVar(&account, "account", "", "the `NAME` of the only account whose payments the key can make or see")
 	_ = command.MarkFlagRequired("scopes")
 	return command
 }

@@ -32,7 +32,7 @@ const (
 type bookkeeper struct {
 	*company
 	start    time.Time
-	query    url.Values          // for the next page
+	cursors  []string            // of each account's next page
 	unlisted map[string]*request // by idempotency key, of those that are due
 	due      int                 // how many requests have been put in unlisted
 	open     []*request          // not settled when last read
@@ -64,8 +64,7 @@ type page struct {
 }
 
 func newBookkeeper(c *company, start time.Time) *bookkeeper {
-	query := url.Values{"oldest_first": {"true"}, "limit": {"1000"}, "route": {c.schedule.Scenario.RouteName()}}
-	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, query: query}
+	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, cursors: make([]string, len(c.replicas.apiKeys))}
 }
 
 // reconcile returns once the ledgers are quiet and every payment is settled. After `patience` ends it reads each
@@ -124,17 +123,32 @@ func (b *bookkeeper) list(ctx context.Context, age time.Duration) error {
 		r := &b.requests[b.due]
 		b.unlisted[b.key(r)] = r
 	}
+	for account := range b.cursors {
+		if err := b.listAccount(ctx, account, age); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *bookkeeper) listAccount(ctx context.Context, account int, age time.Duration) error {
+	query := url.Values{"oldest_first": {"true"}, "limit": {"1000"}, "route": {b.schedule.Scenario.RouteName()}}
 	for {
+		if b.cursors[account] != "" {
+			query.Set("cursor", b.cursors[account])
+		}
 		var got page
 		askedAt := time.Since(b.start)
-		if _, err := b.get(ctx, "/v1/payments?"+b.query.Encode(), &got); err != nil {
+		if _, err := b.get(ctx, account, "/v1/payments?"+query.Encode(), &got); err != nil {
 			return err
 		}
 		if age > 0 && (got.Next == "" || slices.ContainsFunc(got.Payments, func(p reported) bool { return time.Since(p.Created) < age })) {
 			return nil
 		}
 		for _, payment := range got.Payments {
-			if r := b.unlisted[payment.Key]; r != nil && !b.note(r, payment, askedAt) {
+			if r := b.unlisted[payment.Key]; r != nil && r.Account != account {
+				return fmt.Errorf("account %d was shown %s, which is account %d's", account, payment.ID, r.Account)
+			} else if r != nil && !b.note(r, payment, askedAt) {
 				b.open = append(b.open, r)
 			}
 			delete(b.unlisted, payment.Key)
@@ -142,7 +156,7 @@ func (b *bookkeeper) list(ctx context.Context, age time.Duration) error {
 		if got.Next == "" {
 			return nil
 		}
-		b.query.Set("cursor", got.Next)
+		b.cursors[account] = got.Next
 	}
 }
 
@@ -160,7 +174,7 @@ func (b *bookkeeper) lookUpOpen(ctx context.Context, while time.Duration) error 
 		}
 		readers.Go(func() error {
 			askedAt := time.Since(b.start)
-			status, err := b.get(ctx, "/v1/payments/"+url.PathEscape(payment.ID), &payment)
+			status, err := b.get(ctx, r.Account, "/v1/payments/"+url.PathEscape(payment.ID), &payment)
 			if status == http.StatusNotFound || status == http.StatusGone {
 				payment.Status, err = record.NotFound, nil
 			}
@@ -175,10 +189,10 @@ func (b *bookkeeper) lookUpOpen(ctx context.Context, while time.Duration) error 
 	return err
 }
 
-func (b *bookkeeper) get(ctx context.Context, path string, into any) (status int, _ error) {
+func (b *bookkeeper) get(ctx context.Context, account int, path string, into any) (status int, _ error) {
 	var failure error
 	got, ok := b.replicas.insist(ctx, call{
-		method: http.MethodGet, path: path, patience: readPatience, replica: int(b.replica.Load()), failed: func(err error) { failure = err },
+		method: http.MethodGet, path: path, account: account, patience: readPatience, replica: int(b.replica.Load()), failed: func(err error) { failure = err },
 	})
 	b.replica.Store(int64(got.replica))
 	switch {

@@ -61,8 +61,8 @@ type request struct {
 	exchange           record.Exchange
 }
 
-func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *company {
-	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKey), windows: newWindows(), answered: make(chan struct{})}
+func newCompany(schedule *scenario.Schedule, urls []string, apiKeys []string) *company {
+	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKeys), windows: newWindows(), answered: make(chan struct{})}
 	type position struct {
 		*scenario.Transfer
 		chain protocol.Side
@@ -182,7 +182,7 @@ func (c *company) order(r *request) *client.Authorization {
 func (c *company) send(ctx context.Context, start time.Time, r *request, body []byte, replica int) {
 	c.change(func() { r.attempts++ })
 	got, ok := c.replicas.insist(ctx, call{
-		method: http.MethodPost, path: "/v1/payments", key: c.key(r), body: body, patience: acceptPatience, replica: replica,
+		method: http.MethodPost, path: "/v1/payments", account: r.Account, key: c.key(r), body: body, patience: acceptPatience, replica: replica,
 		failed: func(err error) { c.change(func() { r.attempts, r.lastError = r.attempts+1, err.Error() }) },
 	})
 	if !ok {

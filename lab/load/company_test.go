@@ -45,7 +45,7 @@ func TestACustomerRetriesAndNeverOutrunsItsWindow(t *testing.T) {
 	}))
 	defer up.Close()
 
-	c := newCompany(schedule, []string{down.URL, up.URL}, "key")
+	c := newCompany(schedule, []string{down.URL, up.URL}, []string{"key"})
 	c.run(t.Context(), time.Now())
 	for i, r := range c.requests[:orders-1] {
 		if r.exchange.Payment != fmt.Sprint("brindle-", i) || r.exchange.Refusal != 0 || (i%2 == 0 && r.attempts < 2) {

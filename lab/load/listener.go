@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/record"
 )
@@ -27,6 +29,14 @@ func (c *company) expectEvents() {
 // listen follows the gateway's events as they appear, so that the record has what it said just before each fault.
 // Once `over` is closed, it reads to the last event and returns.
 func (b *bookkeeper) listen(ctx context.Context, over <-chan struct{}) error {
+	var accounts errgroup.Group
+	for account := range b.cursors {
+		accounts.Go(func() error { return b.listenTo(ctx, account, over) })
+	}
+	return accounts.Wait()
+}
+
+func (b *bookkeeper) listenTo(ctx context.Context, account int, over <-chan struct{}) error {
 	for after, isLast := int64(0), false; ; {
 		var got struct {
 			Events []struct {
@@ -35,7 +45,7 @@ func (b *bookkeeper) listen(ctx context.Context, over <-chan struct{}) error {
 			} `json:"events"`
 		}
 		askedAt := time.Since(b.start)
-		if _, err := b.get(ctx, fmt.Sprintf("/v1/events?after=%d&limit=%d", after, eventsPerPage), &got); err != nil {
+		if _, err := b.get(ctx, account, fmt.Sprintf("/v1/events?after=%d&limit=%d", after, eventsPerPage), &got); err != nil {
 			return err
 		}
 		for _, event := range got.Events {
@@ -57,7 +67,7 @@ func (b *bookkeeper) listen(ctx context.Context, over <-chan struct{}) error {
 		case <-over:
 			isLast = true
 		default:
-			service.Sleep(ctx, listenPause)
+			service.Sleep(ctx, listenPause*time.Duration(1+len(b.cursors)/10))
 		}
 	}
 }

@@ -59,7 +59,7 @@ type stream struct {
 func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
 	g, plan := &Generator{schedule: schedule}, plan.On(schedule.Scenario.Route())
 	if urls := plan.GatewayURLs(); len(urls) > 0 {
-		g.company = newCompany(schedule, urls, plan.APIKey)
+		g.company = newCompany(schedule, urls, plan.APIKeys())
 	}
 	if address := plan.WebhookAddress(); address != "" && g.company != nil {
 		var err error

@@ -13,7 +13,7 @@ import (
 	"trestle.example/trestle/lab/record"
 )
 
-// receiver is the company's webhook. It notes when it first hears of each payment's end.
+// receiver is the company's webhook. It notes when it first hears of each payment's end, at the path that has its account's number.
 type receiver struct {
 	*company
 	listener net.Listener
@@ -50,7 +50,7 @@ func (r *receiver) serve(ctx context.Context, start time.Time) {
 		r.change(func() {
 			for _, event := range got.Events {
 				asked, said := r.byKey[event.Payment.Key], record.Statement{Status: event.Payment.Status}
-				if asked != nil && said.IsFinal() && asked.exchange.HeardEnd == "" {
+				if asked != nil && posted.URL.Path == fmt.Sprint("/", asked.Account) && said.IsFinal() && asked.exchange.HeardEnd == "" {
 					asked.exchange.HeardEnd, asked.exchange.HeardAt = said.Status, time.Since(start)
 				}
 			}

@@ -24,7 +24,7 @@ const (
 type replicas struct {
 	all      []replica     // the same one twice, if there is no other
 	inFlight chan struct{} // to all of them together
-	apiKey   string
+	apiKeys  []string      // by account
 	http     *http.Transport
 }
 
@@ -33,8 +33,8 @@ type replica struct {
 	inFlight chan struct{}
 }
 
-func newReplicas(urls []string, apiKey string) *replicas {
-	r := &replicas{apiKey: apiKey, http: &http.Transport{MaxIdleConnsPerHost: 2 * replicaConnections, DisableCompression: true}}
+func newReplicas(urls []string, apiKeys []string) *replicas {
+	r := &replicas{apiKeys: apiKeys, http: &http.Transport{MaxIdleConnsPerHost: 2 * replicaConnections, DisableCompression: true}}
 	for i := range max(len(urls), 2) {
 		r.all = append(r.all, replica{urls[i%len(urls)], make(chan struct{}, replicaConnections)})
 	}
@@ -45,6 +45,7 @@ func newReplicas(urls []string, apiKey string) *replicas {
 // call is one request, however often it is sent.
 type call struct {
 	method, path, key string
+	account           int
 	body              []byte
 	patience          time.Duration // with each attempt
 	replica           int           // to try first; taken modulo their number
@@ -106,7 +107,7 @@ func (r *replicas) attempt(ctx context.Context, url string, c call) (got answer,
 	if err != nil {
 		return got, err
 	}
-	request.Header.Set("Authorization", "Bearer "+r.apiKey)
+	request.Header.Set("Authorization", "Bearer "+r.apiKeys[c.account])
 	if c.key != "" {
 		request.Header.Set("Idempotency-Key", c.key)
 		request.Header.Set("Content-Type", "application/json")

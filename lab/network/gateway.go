@@ -9,6 +9,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/notify"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
@@ -36,6 +37,15 @@ func companyMembers(s *scenario.Scenario) []Member {
 // GatewayURLs are where clients reach the replicas. A cut silences those connections too.
 func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
 
+// APIKeys has the secret of each of the scenario's accounts. The first account is the company's own.
+func (p *Plan) APIKeys() []string {
+	secrets := []string{p.APIKey}
+	for n := 1; n < p.Scenario.Gateway.Accounts; n++ {
+		secrets = append(secrets, fmt.Sprint(p.APIKey, "_", n))
+	}
+	return secrets
+}
+
 // WebhookAddress is where the gateways post their events for the route's load, or empty if they do not.
 func (p *Plan) WebhookAddress() string {
 	if !p.Scenario.HasWebhook() {
@@ -59,13 +69,21 @@ func (w *wiring) gatewayConfig(m Member) any {
 	if w.Scenario.Gateway.Database != scenario.SQLite {
 		config.DataDir, config.Database = "", w.databaseURL(m)
 	}
-	for route, receiver := range w.receivers { // Each route's load has its own, which passes over the others' events.
-		url := "http://" + w.dial(m, receiver, PublicPort)
-		config.Webhooks = append(config.Webhooks, webhook.Config{Name: w.On(route).Own("lab"), URL: url, SecretFile: shared(keysDir, webhookSecretFile)})
+	for n, secret := range w.APIKeys() {
+		key := intake.APIKey{Name: "lab", SHA256: intake.HashSecret(secret), Scopes: intake.Scopes}
+		if n > 0 {
+			key.Account = fmt.Sprint("account-", n)
+			key.Name, key.Scopes = key.Account, []intake.Scope{intake.Pay, intake.Sponsor, intake.Read, intake.Cancel}
+		}
+		config.APIKeys = append(config.APIKeys, key)
+		for route, receiver := range w.receivers { // Each route's load has its own, which passes over the others' events.
+			url := fmt.Sprintf("http://%s/%d", w.dial(m, receiver, PublicPort), n)
+			hook := webhook.Config{Name: w.On(route).Own(key.Name), URL: url, SecretFile: shared(keysDir, webhookSecretFile)}
+			config.Webhooks = append(config.Webhooks, notify.Config{Config: hook, Account: key.Account})
+		}
 	}
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
-	config.APIKeys = []intake.APIKey{{Name: "lab", SHA256: intake.HashSecret(w.APIKey), Scopes: intake.Scopes}}
 	config.PublicOrders = &intake.PublicOrders{
 		Origins:    []string{"http://127.0.0.1:*", "http://localhost:*"},
 		Directions: []protocol.Direction{protocol.Deposits, protocol.Payouts}, DailyOrders: 10_000,

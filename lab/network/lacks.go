@@ -15,7 +15,6 @@ func checkFeatures(s *scenario.Scenario) error {
 			lacks = append(lacks, fmt.Errorf("%s needs %s, which this version of trestle does not have", key, feature))
 		}
 	}
-	need(s.Gateway.Accounts > 1, "gateway.accounts", "a gateway with several accounts")
 	for i, phase := range s.Traffic {
 		need(phase.FastShare > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].fast_share", i), "a gateway with fast payments")
 		need(phase.Onward > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].onward", i), "a gateway with onward transfers")

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/notify"
 	"trestle.example/trestle/protocol"
 )
 
@@ -56,7 +56,7 @@ type Config struct {
 	SponsorKey keys.Config                    `toml:"sponsor_key,omitempty"`
 	APIKeys    []intake.APIKey                `toml:"api_key"`
 	Screening  Screening                      `toml:"screening,omitempty"`
-	Webhooks   []webhook.Config               `toml:"webhook,omitempty"`
+	Webhooks   []notify.Config                `toml:"webhook,omitempty"`
 	TLS        service.TLS                    `toml:"tls,omitempty"`
 	Ops        service.Ops                    `toml:"ops"`
 }
@@ -123,7 +123,7 @@ func (c Config) Validate() error {
 	for name, table := range c.Routes {
 		file.Routes[name] = table.NodeConfig
 	}
-	return errors.Join(file.Validate(), c.validateKeys(), c.validateAPIKeys(), c.PublicOrders.Validate(), webhook.Validate(c.Webhooks),
+	return errors.Join(file.Validate(), c.validateKeys(), c.validateAPIKeys(), c.PublicOrders.Validate(), c.validateWebhooks(),
 		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Ops.Validate())
 }
 
@@ -139,11 +139,22 @@ func (c Config) validateKeys() error {
 	return nil
 }
 
+func (c Config) validateWebhooks() error {
+	var all []webhook.Config
+	for _, hook := range c.Webhooks {
+		if err := intake.CheckAccount(hook.Account); err != nil {
+			return fmt.Errorf("webhook %s: %w", hook.Name, err)
+		}
+		all = append(all, hook.Config)
+	}
+	return webhook.Validate(all)
+}
+
 func (c Config) validateAPIKeys() error {
 	if len(c.APIKeys) == 0 {
 		return errors.New("there is no [[api_key]]; make one with `trestle gateway api-key`")
 	}
-	isTaken := map[string]bool{}
+	isTaken, firsts := map[string]bool{}, map[string]int{}
 	for i, key := range c.APIKeys {
 		if err := key.Validate(); err != nil {
 			return fmt.Errorf("api_key %d: %w", i+1, err)
@@ -153,9 +164,10 @@ func (c Config) validateAPIKeys() error {
 			return fmt.Errorf("api_key %d has the sha256 of an earlier one", i+1)
 		}
 		isTaken[hash] = true
-		first := slices.IndexFunc(c.APIKeys, func(other intake.APIKey) bool { return other.Name == key.Name })
-		if !reflect.DeepEqual(key.Limits(), c.APIKeys[first].Limits()) { // Otherwise replacing a secret could drop them.
-			return fmt.Errorf("api_key %d has the name of api_key %d, so it needs the same max_amount, daily_amount and daily_sponsored_gas", i+1, first+1)
+		if first, isNamed := firsts[key.Name]; !isNamed {
+			firsts[key.Name] = i
+		} else if !reflect.DeepEqual(key.Limits(), c.APIKeys[first].Limits()) { // Otherwise replacing a secret could drop them.
+			return fmt.Errorf("api_key %d has the name of api_key %d, so it needs the same account, max_amount, daily_amount and daily_sponsored_gas", i+1, first+1)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -37,6 +38,26 @@ func (w *Worker) exportBacklog(route *intake.Route) {
 			}
 			return 0
 		})
+	}
+}
+
+// watchStandbys keeps the metrics of PostgreSQL's standbys current. They are NaN while the primary cannot be read.
+func watchStandbys(db *store.DB, registry prometheus.Registerer) task {
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	connected := gauge("trestle_gateway_database_standbys", "The standbys that follow PostgreSQL's primary. It is 0 for SQLite.")
+	awaited := gauge("trestle_gateway_database_awaits_standby", "1 if every commit waits for a standby.")
+	return func(ctx context.Context) {
+		for isRunning := true; isRunning; isRunning = service.Sleep(ctx, 5*time.Second) {
+			if found, err := db.Standbys(ctx); err != nil { // The routes report a database that is down.
+				connected.Set(math.NaN())
+				awaited.Set(math.NaN())
+			} else {
+				connected.Set(float64(found.Connected))
+				awaited.Set(service.Indicator(found.AreAwaited))
+			}
+		}
 	}
 }
 

@@ -125,7 +125,7 @@ func (r *Replica) Work(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tasks, routes := []task{notifier.Run}, make([]*intake.Route, len(r.Routes))
+	tasks, routes := []task{notifier.Run, watchStandbys(db, r.Metrics)}, make([]*intake.Route, len(r.Routes))
 	for i, w := range r.Routes {
 		var own []task
 		routes[i], own = w.prepare(r, name, stores[i])

@@ -235,6 +235,7 @@ export interface webhooks {
 export interface components {
     schemas: {
         APIKey: {
+            account?: string;
             daily_amount?: string;
             /** Format: int64 */
             daily_sponsored_gas?: number;

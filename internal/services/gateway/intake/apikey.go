@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"trestle.example/trestle/client/payments"
@@ -34,8 +35,8 @@ type APIKey struct {
 	Name   string  `toml:"name"`
 	SHA256 string  `toml:"sha256"` // of the secret, in hex
 	Scopes []Scope `toml:"scopes"`
-	// Account is the only one whose payments the key can make or see.
-	Account string `toml:"-"`
+	// Account is the only one whose payments the key can make or see. Keys that have none are the company's own.
+	Account string `toml:"account,omitempty"`
 
 	MaxAmount   *protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
 	DailyAmount *protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC
@@ -66,15 +67,30 @@ func (k APIKey) Validate() error {
 	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, func(s Scope) bool { return !slices.Contains(Scopes, s) }) {
 		return fmt.Errorf("its scopes are %q, and must be some of %q", k.Scopes, Scopes)
 	}
+	if err := CheckAccount(k.Account); err != nil {
+		return err
+	} else if k.Account != "" && slices.Contains(k.Scopes, Screen) {
+		return fmt.Errorf("only a key that has no account may have the scope %q", Screen)
+	}
 	if isZero(k.MaxAmount) || isZero(k.DailyAmount) || isZero(k.DailySponsoredGas) {
 		return errors.New("a limit must be above 0: leave it out to have none, or remove the scope to allow nothing")
 	}
 	return nil
 }
 
+var accountName = regexp.MustCompile(`^[a-z0-9_-]{0,64}$`)
+
+// CheckAccount refuses what cannot name an account. Two spellings of one name would be two accounts.
+func CheckAccount(name string) error {
+	if !accountName.MatchString(name) {
+		return fmt.Errorf("%.80q cannot name an account: use up to 64 small letters, digits, hyphens and underscores", name)
+	}
+	return nil
+}
+
 // Limits returns the key's name and limits, as the API shows them.
 func (k APIKey) Limits() payments.APIKey {
-	return payments.APIKey{Name: k.Name, MaxAmount: orZero(k.MaxAmount), DailyAmount: orZero(k.DailyAmount), DailySponsoredGas: orZero(k.DailySponsoredGas)}
+	return payments.APIKey{Name: k.Name, Account: k.Account, MaxAmount: orZero(k.MaxAmount), DailyAmount: orZero(k.DailyAmount), DailySponsoredGas: orZero(k.DailySponsoredGas)}
 }
 
 func isZero[T ~uint64](limit *T) bool { return limit != nil && *limit == 0 }

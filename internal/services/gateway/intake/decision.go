@@ -31,7 +31,7 @@ func (s *Server) decide(ctx context.Context, input *decisionInput) (none payment
 	if ruling.Action != payments.Allow && ruling.Action != payments.Deny {
 		return none, invalid("action", "it must be %q or %q", payments.Allow, payments.Deny)
 	}
-	shown, err := s.get(ctx, &idInput{ID: input.ID})
+	shown, err := s.find(ctx, nil, input.ID) // The company screens every account's payments.
 	if err != nil {
 		return none, err
 	}

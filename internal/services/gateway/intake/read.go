@@ -39,11 +39,16 @@ type eventsInput struct {
 }
 
 func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, error) {
-	id, err := store.ParseID(input.ID)
+	return s.find(ctx, &callerOf(ctx).Account, input.ID)
+}
+
+// find looks among all accounts if it is given nil.
+func (s *Server) find(ctx context.Context, account *string, shownID string) (payments.Payment, error) {
+	id, err := store.ParseID(shownID)
 	if err != nil {
 		return payments.Payment{}, err
 	}
-	payment, err := s.DB.Find(ctx, callerOf(ctx).Account, id)
+	payment, err := s.DB.Find(ctx, account, id)
 	return payment, store.OfIssued(cmp.Or(s.checkShown(payment), err))
 }
 
@@ -115,6 +120,10 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 		return account, err
 	}
 	account.APIKey.SpentToday = spent.Amount
+	if caller.Account != "" { // The rest is the company's own.
+		account.Balances, account.Queues = nil, []payments.Queue{}
+		return account, nil
+	}
 	backlog, err := route.Store.Backlog(ctx)
 	for _, queue := range store.Queues {
 		sum := backlog.Queues[queue]

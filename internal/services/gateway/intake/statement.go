@@ -26,7 +26,10 @@ type periodInput struct {
 	To    string `query:"to" required:"true" maxLength:"100" doc:"The first second after it."`
 }
 
-func (s *Server) parsePeriod(input *periodInput) (*Route, transfer.Period, error) {
+func (s *Server) parsePeriod(ctx context.Context, input *periodInput) (*Route, transfer.Period, error) {
+	if callerOf(ctx).Account != "" {
+		return nil, transfer.Period{}, refuse(payments.Forbidden, "", "a statement covers the whole treasury, so it needs an API key that has no account")
+	}
 	period, err := transfer.ParsePeriod(input.From, input.To, time.UTC)
 	if err != nil {
 		return nil, period, invalid("", "%v", err)
@@ -56,7 +59,7 @@ func (s *Server) registerStatements(api huma.API) {
 }
 
 func (s *Server) statement(ctx context.Context, input *periodInput) (payments.Statement, error) {
-	route, period, err := s.parsePeriod(input)
+	route, period, err := s.parsePeriod(ctx, input)
 	if err != nil {
 		return payments.Statement{}, err
 	}
@@ -65,7 +68,7 @@ func (s *Server) statement(ctx context.Context, input *periodInput) (payments.St
 
 func (s *Server) export(format payments.Format) func(context.Context, *periodInput) (func(huma.Context), error) {
 	return func(ctx context.Context, input *periodInput) (func(huma.Context), error) {
-		route, period, err := s.parsePeriod(input)
+		route, period, err := s.parsePeriod(ctx, input)
 		if err != nil {
 			return nil, err
 		}

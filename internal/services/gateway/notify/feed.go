@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,11 +22,11 @@ const (
 
 // hook serves one webhook whenever this replica has its lease.
 type hook struct {
-	name, replica string
-	sender        *webhook.Sender
-	db            *store.DB
-	events        *stream
-	log           *slog.Logger
+	name, account, replica string
+	sender                 *webhook.Sender
+	db                     *store.DB
+	events                 *stream
+	log                    *slog.Logger
 }
 
 func (h *hook) run(ctx context.Context) {
@@ -44,7 +45,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, source{feed, h.events}) })
+	sending.Go(func() { h.sender.Run(turn, source{feed, h.events, h.account}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -60,7 +61,8 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 // source is a webhook.Source and a webhook.Keeper. Its rounds need no salt, since no two events have one number.
 type source struct {
 	*store.Feed
-	events *stream
+	events  *stream
+	account string
 }
 
 // Next implements webhook.Source.
@@ -72,8 +74,15 @@ func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ erro
 	} else if err != nil || len(events) == 0 {
 		return round, err
 	}
-	if len(events) != begun {
-		if err := s.Begin(ctx, len(events)); err != nil {
+	count, last := len(events), events[len(events)-1].number
+	if events = slices.DeleteFunc(events, func(e *encoded) bool { return e.account != s.account }); len(events) == 0 {
+		if err := s.Save(ctx, last); err != nil || count < most {
+			return round, err
+		}
+		return s.Next(ctx, most)
+	}
+	if count != begun {
+		if err := s.Begin(ctx, count); err != nil {
 			return round, err
 		}
 	}
@@ -90,7 +99,6 @@ func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ erro
 		round.Events[i] = events[i].Event
 		round.Events[i].IsBehind = behind.Bit(i) == 1
 	}
-	last := events[len(events)-1].number
 	round.DoneExcept = func(ctx context.Context, aside []webhook.Kept) error { return s.SaveExcept(ctx, last, aside) }
 	return round, nil
 }

@@ -23,6 +23,13 @@ import (
 
 const measureEvery, reportEvery = time.Second, time.Minute
 
+// Config is one [[webhook]] of a gateway's file.
+type Config struct {
+	webhook.Config
+	// Account is the only one whose events it gets. Without one, it gets those of the API keys that have none.
+	Account string `toml:"account,omitempty"`
+}
+
 // Notifier runs on every replica.
 type Notifier struct {
 	db          *store.DB
@@ -33,7 +40,7 @@ type Notifier struct {
 }
 
 // New reads the webhooks' secrets, and registers their metrics.
-func New(db *store.DB, configs []webhook.Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
+func New(db *store.DB, configs []Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
 	n := &Notifier{db: db, log: log, warning: rate.Sometimes{Interval: reportEvery}, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "trestle_gateway_unlisted_webhook_lag_seconds", Help: "The age of the oldest event that is kept for a webhook which this replica does not list.",
 	}, []string{"webhook"})}
@@ -41,12 +48,12 @@ func New(db *store.DB, configs []webhook.Config, replica string, log *slog.Logge
 	// However many webhooks have a backlog, they leave half of the cores to the payments.
 	cores := webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, config := range configs {
-		sender, err := webhook.NewSender(config, "gateway", time.Now, log, registry)
+		sender, err := webhook.NewSender(config.Config, "gateway", time.Now, log, registry)
 		if err != nil {
 			return nil, err
 		}
 		sender.Cores = cores
-		n.hooks = append(n.hooks, &hook{name: config.Name, replica: replica, sender: sender, db: db, events: events, log: log})
+		n.hooks = append(n.hooks, &hook{name: config.Name, account: config.Account, replica: replica, sender: sender, db: db, events: events, log: log})
 	}
 	return n, nil
 }

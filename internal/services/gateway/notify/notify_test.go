@@ -104,7 +104,7 @@ func (f *fixture) pay(prefix string, count int) {
 func (f *fixture) start(replica string) (_ *prometheus.Registry, stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	registry := prometheus.NewRegistry()
-	n := ok(New(f.store.DB, []webhook.Config{f.config}, replica, slog.New(slog.DiscardHandler), registry))
+	n := ok(New(f.store.DB, []Config{{Config: f.config}}, replica, slog.New(slog.DiscardHandler), registry))
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })
 	stop = func() { cancel(); running.Wait() }
@@ -122,7 +122,10 @@ func (f *fixture) await(what string, holds func() bool) {
 
 // delivered waits until the database says that nothing is left to send.
 func (f *fixture) delivered() []request {
-	f.await("all events", func() bool { return ok(f.store.WebhookLags(f.Context()))["books"] == 0 })
+	f.await("all events", func() bool {
+		lag, isKnown := ok(f.store.WebhookLags(f.Context()))["books"]
+		return isKnown && lag == 0
+	})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.requests

@@ -29,7 +29,7 @@ type encoded struct {
 // chunk is the events of one read, which are all those after a number and up to its last.
 type chunk struct {
 	after  int64
-	events []encoded
+	events []*encoded
 	bytes  int
 }
 
@@ -48,7 +48,7 @@ type stream struct {
 }
 
 // after returns up to some number of the events after one. With isWhole it looks for all of them, however recently it has looked.
-func (s *stream) after(ctx context.Context, number int64, most int, isWhole bool) (events []encoded, _ error) {
+func (s *stream) after(ctx context.Context, number int64, most int, isWhole bool) (events []*encoded, _ error) {
 	for len(events) < most {
 		more, isKnown := s.kept(number, isWhole)
 		if !isKnown {
@@ -67,21 +67,21 @@ func (s *stream) after(ctx context.Context, number int64, most int, isWhole bool
 }
 
 // kept returns the rest of the chunk that has the event after a number. It also knows that there was none a moment ago.
-func (s *stream) kept(number int64, isWhole bool) (_ []encoded, isKnown bool) {
+func (s *stream) kept(number int64, isWhole bool) (_ []*encoded, isKnown bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, c := range slices.Backward(s.chunks) {
 		// A read after 0 begins at the oldest event that is kept, which says nothing of those that were pruned.
 		if (c.after == number || cmp.Or(c.after, c.events[0].number) <= number) && number < c.events[len(c.events)-1].number {
 			s.chunks = append(slices.Delete(s.chunks, i, i+1), c)
-			first, _ := slices.BinarySearchFunc(c.events, number+1, func(e encoded, n int64) int { return cmp.Compare(e.number, n) })
+			first, _ := slices.BinarySearchFunc(c.events, number+1, func(e *encoded, n int64) int { return cmp.Compare(e.number, n) })
 			return c.events[first:], true
 		}
 	}
 	return nil, !isWhole && number == s.end && time.Since(s.endAt) < readEvery
 }
 
-func (s *stream) load(ctx context.Context, number int64, isWhole bool) ([]encoded, error) {
+func (s *stream) load(ctx context.Context, number int64, isWhole bool) ([]*encoded, error) {
 	select {
 	case s.reading <- struct{}{}:
 		defer func() { <-s.reading }()
@@ -96,10 +96,10 @@ func (s *stream) load(ctx context.Context, number int64, isWhole bool) ([]encode
 	if err != nil {
 		return nil, err
 	}
-	c := &chunk{after: number, events: make([]encoded, len(events))}
+	c := &chunk{after: number, events: make([]*encoded, len(events))}
 	for i := range events {
 		e := &events[i]
-		c.events[i] = encoded{e.Number, e.Payment.Account, webhook.NewEvent(e.Payment.ID, e)}
+		c.events[i] = &encoded{e.Number, e.Payment.Account, webhook.NewEvent(e.Payment.ID, e)}
 		c.bytes, number = c.bytes+len(c.events[i].JSON), e.Number
 	}
 

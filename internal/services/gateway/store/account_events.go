@@ -52,7 +52,7 @@ func (db *DB) EventsOf(ctx context.Context, account string, after int64, limit i
 }
 
 func (t *session) readEventsOf(mark uint64, after int64, limit int) (events []event, hasMore bool, _ error) {
-	const mostRows = 256
+	mostRows := min(limit, 1_000) + 1 // The first may have only events that have been read.
 	switch from := t.state.AccountsAfter; {
 	case from == nil && mark == 0:
 		return t.readEvents(after, t.state.LastEvent, limit)

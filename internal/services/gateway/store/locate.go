@@ -9,11 +9,12 @@ import (
 	"trestle.example/trestle/client/payments"
 )
 
-// Find returns an account's payment on any route, by its ID. It returns ErrStale while a route that has it, or may have lost it, needs a recovery.
-func (db *DB) Find(ctx context.Context, account string, id ID) (payments.Payment, error) {
+// Find returns a payment on any route, by its ID. It must be an account's, unless that is nil.
+// It returns ErrStale while a route that has it, or may have lost it, needs a recovery.
+func (db *DB) Find(ctx context.Context, account *string, id ID) (payments.Payment, error) {
 	return db.locate(ctx, []ID{id}, func(t *session) (payments.Payment, error) {
 		found, err := t.show(id)
-		if kept, isKept := errors.AsType[forgotten](err); isKept && kept.account != accountMark(account) || err == nil && found.Account != account {
+		if kept, isKept := errors.AsType[forgotten](err); account != nil && (isKept && kept.account != accountMark(*account) || err == nil && found.Account != *account) {
 			return payments.Payment{}, ErrNotFound
 		}
 		return found, err

@@ -45,7 +45,7 @@ func TestAKeyBelongsToOneRouteForEver(t *testing.T) {
 		made := cedar.get("1")
 		f.equal([]any{made.Route, made.Sender}, []any{"cedar", common.Address{'c'}})
 		// The last replica has never heard of the route.
-		f.equal(ok(replicaOf(f.TB, f.location).Find(f.Context(), "", ok(ParseID(made.ID)))), made)
+		f.equal(ok(replicaOf(f.TB, f.location).Find(f.Context(), new(""), ok(ParseID(made.ID)))), made)
 		for _, step := range []func(){func() {}, func() { cedar.pay(1, 1) }, cedar.pruneAll} {
 			step()
 			answers := f.accept(deposit("1"), deposit(`"1"`), deposit("refused"))
@@ -163,9 +163,9 @@ func TestAnAccountHasItsOwnKeysPaymentsEventsAndLimits(t *testing.T) {
 			f.equal(keysOf(f.listAll(Filter{Account: &account, IsOldestFirst: true, Limit: 2})), want[account])
 			f.equal(ok(f.SpentToday(f.Context(), account, "app")).Amount, protocol.Amount(10*len(got))*protocol.Unit)
 		}
-		f.is(errOf(f.Find(f.Context(), "b", ofA)), ErrNotFound)
+		f.is(errOf(f.Find(f.Context(), new("b"), ofA)), ErrNotFound)
 		f.pruneAll()
-		f.is(errOf(f.Find(f.Context(), "a", ofA)), ErrForgotten)
-		f.is(errOf(f.Find(f.Context(), "", ofA)), ErrNotFound)
+		f.is(errOf(f.Find(f.Context(), new("a"), ofA)), ErrForgotten)
+		f.is(errOf(f.Find(f.Context(), new(""), ofA)), ErrNotFound)
 	})
 }
