@@ -3,7 +3,7 @@
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
 .PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors
-.PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
+.PHONY: contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
 GOVULNCHECK_VERSION := v1.11.0
@@ -93,7 +93,7 @@ test-real-release: tools sdk real-release
 	$(LAB_TEST) -count 1 -tags anvil -run '^TestTheRelease$$' ./e2e/anvil
 
 test-real-others: tools sdk real-release version1
-	$(LAB_TEST) -count 1 -tags anvil -skip '^TestTheRelease$$|'$(TIMED_PATTERN) ./e2e/anvil
+	$(LAB_TEST) -count 1 -tags anvil -skip '^TestTheRelease$$|^TestAMoveFromAnEarlierRelease$$|'$(TIMED_PATTERN) ./e2e/anvil
 
 # Listing the tests catches one that was renamed, and also compiles every package before the first clock starts.
 test-timed: tools build real-release
@@ -106,7 +106,12 @@ real-release:
 
 # The programs that the test of a takeover starts from.
 version1:
-	scripts/build-version1
+	scripts/build-earlier 9d5769137e1c81d3b96fc09cdcd53e339714225c version1 lab/e2e/anvil/testdata/payer
+
+# Moves bridges that two earlier releases' programs deploy and run. It takes about five minutes, so CI leaves it out.
+test-moves: tools real-release
+	for commit in 47ddc915 530cbd75; do scripts/build-earlier $$commit $$commit; done
+	$(LAB_TEST) -count 1 -tags anvil -run '^TestAMoveFromAnEarlierRelease$$' ./e2e/anvil
 
 test-sdk-errors: sdk
 	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/fees.test.ts sdk/test/lanes.test.ts

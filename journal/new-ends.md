@@ -7,13 +7,13 @@ Gas is from `make gas-table`, under Osaka unless Amsterdam is named. "Estimated"
 
 | Gas in the gateway's mix | 47ddc915 | A prototype | Target | Now | Amsterdam |
 | --- | --: | --: | --: | --: | --: |
-| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,992 | 39,442 |
-| The same, new bridge | | 21,283 | 21,500 | **21,752** | 38,202 |
+| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,908 | 39,358 |
+| The same, new bridge | | 21,283 | 21,500 | **21,653** | 38,098 |
 | Deposit and release | 1,789 | 1,470 | 1,500 | 1,474 | 2,147 |
-| Fill and repayment | | 10,256 | 10,500 | 10,281 | 18,936 |
-| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,600 | 5,919 |
+| Fill and repayment | | 10,256 | 10,500 | 10,306 | 18,943 |
+| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,596 | 5,919 |
 
-The new bridge misses by 252. [The signed burn](#orders) says what would close that, and why it was not done.
+The new bridge misses by 153. [The signed burn](#orders) says what would close that, and why it was not done.
 
 ## The split
 
@@ -30,7 +30,7 @@ The permanent contracts obey one address, and readers filter logs by it. So the 
 `Core` has the storage and the constants. Only the delivery module declares more storage, so no two modules share a slot.
 Each module has its own copy of the constants, and the end's constructor compares a hash of them. A module that is called directly finds its own storage `Waiting`, and refuses.
 
-Every part but the delivery module may be zero. The end then refuses its calls by name, and its kinds of entry. `deploy` passes zeros until the services can read those, and that omission is all that has to go.
+Every part but the delivery module may be zero. The end then refuses its calls by name, and its kinds of entry. `deploy` gives every part: see [ends-in-service](ends-in-service.md).
 
 **What outlives a move.** `Fills`, `Rows` and the `Forwarder` ask the Inbox who the end is, so a handover from an old end, which knows only three permanent contracts, needs nothing new.
 A successor's constructor refuses to drop one, or to replace the first two. The two switches, closed deposits and open onward burns, are copied in `takeOver`.
@@ -68,10 +68,13 @@ A fee therefore adds 8,186 to a packed burn. The Minter first checks that each o
 | No collector in a call without fees, which spares the search for one | 139 |
 | Not testing `ecrecover`'s success, which only too little gas can spoil | 17 |
 | A new token's loops in assembly | 175 a mint and 1,065 a burn |
+| The packed order's scratch at a fixed address, which spares 17 additions | 94 |
+| *Not built:* no check for dead ends in a first Minter, whose Vault has refused the same ones | about 85, from a profile |
 | *Not kept:* a holder's slot that needs no hash | 81 a pair |
 | *Not built:* a log without the owner | 370 in the prototype |
 
-The last two would meet the target of 21,500. The slot would change the token's storage, which the lab and any tool that reads balances depend on, and does not meet it alone.
+The short log would meet the target of 21,500, and the two rows above it might together. Leaving out the check would help only a bridge that never moves, at the price of a guard.
+The slot would change the token's storage, which the lab and any tool that reads balances depend on. A profile by opcode shows what is left: about 1,500 gas of loops in a pair, all in assembly already.
 The short log needs a second decoder in every reader, and takes the owner from `Transfer` logs, which no query by lane and chunk returns. One percent was not worth that.
 
 ## Fills
@@ -85,9 +88,11 @@ Against the prototype: the record is a contract of its own, a lapsed backlog is 
 `Offered` is logged for each chunk of a lot, and `LotsGiven` for each delivery, so a query by chunk is enough, and a thief cannot hide what it delivered.
 
 A test of the costliest checkpoint, with 256 lots and as many fillers, did not fit a transaction with an issuer's token. Each filler's sum was read from the start of the chunk, so the cost was quadratic. It is now added up as each lot is taken.
-Such a checkpoint costs more than one of new holders, so `deploy` must allow for it once it creates these parts.
+Such a checkpoint costs more than one of new holders, so `deploy` allows 51,000 an entry with an issuer's token.
 
-The code for fills runs once for each segment. With it cut out of `Mints`, a mint in a full delivery costs 1 gas less. One with a header of its own costs 137 less, which is 1.1% and over the target of 20.
+The code for fills first ran once for each segment, and added 137 gas to a mint with a header of its own, against a target of 20.
+Now a plain deposit passes the one test of its kind that it always needed, and a second pass looks for lots only in a chunk that has some. Such a mint became 238 cheaper, and a repayment 11 dearer.
+What fills still add is one test for each chunk. That was read from the code, and not measured by cutting it out again.
 The table's row is a wider measure: the same mints on an end with every part and on one with none.
 
 ## Onward transfers

@@ -16,7 +16,7 @@ var mixSteps = []struct {
 	miss uint64
 }{
 	{stepOf("Mint and signed burn, on a bridge that has moved", "moved_mint", "moved_burn"), 23_000, 0},
-	{stepOf("The same on a new bridge", "new_mint", "new_burn"), 21_500, 270},
+	{stepOf("The same on a new bridge", "new_mint", "new_burn"), 21_500, 160},
 	{stepOf("Deposit and release, with no tags on Ashgrove", "deposit", "release"), 1_500, 0},
 	{stepOf("A batched fill and its repayment", "fill", "repayment"), 10_500, 0},
 	{stepOf("What the optional parts add to other mints", "added_to_mint"), 20, 0},

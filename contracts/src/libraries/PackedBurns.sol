@@ -14,15 +14,34 @@ uint256 constant PACKED_SIZE = 86;
 ///   order  amount (5) | row (3) | number (4) | validBefore (5) | fee (5) | r (32) | v and s (32)
 ///   debit  owner (20) | amount (5) | row (3) | number (4)
 library PackedBurns {
-    /// @dev What the orders of one call have in common, and the amounts that they may have.
+    /// @dev The caller sets what its orders have in common, and the amounts that they may have. The rest is scratch: the
+    /// first 12 words are the message, the next 3 the digest's input, and the next 4 the input of `ecrecover`.
     struct Common {
+        bytes32 typeHash;
+        address owner;
         uint256 chainId;
+        address recipient;
+        uint256 amount;
+        uint256 fee;
         address feeRecipient;
+        address refundTo;
         address submitter;
+        bytes32 ref;
+        uint256 validBefore;
         bytes32 repairMark;
+        uint256 prefix;
+        bytes32 domain;
+        bytes32 message;
+        bytes32 digest;
+        uint256 v;
+        bytes32 r;
+        bytes32 s;
         uint256 least;
-        uint256 most;
+        uint256 spread;
     }
+
+    /// @dev Where a `Common` must be, as the first thing that its call allocates. Fixed addresses save 100 gas an order.
+    uint256 private constant AT = 0x80;
 
     function feeOf(bytes calldata orders, uint256 index) internal pure returns (uint256 fee) {
         assembly ("memory-safe") {
@@ -38,44 +57,41 @@ library PackedBurns {
         view
         returns (uint256[] memory found)
     {
-        // The message (12 words), the digest's input (3), the input of ecrecover (4), and the range of amounts.
-        uint256[21] memory m;
-        (m[0], m[2], m[6]) = (uint256(BURN_ORDER_TYPE), common.chainId, uint160(common.feeRecipient));
-        (m[8], m[9], m[11]) = (uint160(common.submitter), uint256(Refs.inWindow(0)), uint256(common.repairMark));
-        (m[12], m[13]) = (0x1901, uint256(TypedData.domain(address(this))));
-        (m[19], m[20]) = (common.least, common.most - common.least);
+        (common.typeHash, common.ref) = (BURN_ORDER_TYPE, Refs.inWindow(0));
+        (common.prefix, common.domain) = (0x1901, TypedData.domain(address(this)));
         found = new uint256[](orders.length / PACKED_SIZE);
         assembly ("memory-safe") {
-            function run(p, end, out, s, rows) {
+            function run(p, end, out, rows) {
                 for {} 1 { p := add(p, PACKED_SIZE) } {
                     if eq(p, end) { leave }
                     // A field is copied to the end of its word, whose other bytes never change.
-                    calldatacopy(add(s, 155), p, 5)
-                    calldatacopy(add(s, 316), add(p, 8), 4)
-                    calldatacopy(add(s, 347), add(p, 12), 5)
-                    calldatacopy(add(s, 187), add(p, 17), 5)
+                    calldatacopy(add(AT, 155), p, 5)
+                    calldatacopy(add(AT, 316), add(p, 8), 4)
+                    calldatacopy(add(AT, 347), add(p, 12), 5)
+                    calldatacopy(add(AT, 187), add(p, 17), 5)
                     let low := shr(160, calldataload(p))
                     let row := and(shr(32, low), 0xffffff)
                     if iszero(lt(row, mload(rows))) { revert(0, 0) }
                     row := shr(96, mload(add(add(rows, 32), shl(5, row))))
-                    mstore(add(s, 96), row)
-                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(s, 608))), mload(add(s, 640))))
+                    mstore(add(AT, 96), row)
+                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(AT, 608))), mload(add(AT, 640))))
 
-                    mstore(add(s, 448), keccak256(s, 384))
-                    mstore(add(s, 480), keccak256(add(s, 414), 66))
+                    mstore(add(AT, 448), keccak256(AT, 384))
+                    mstore(add(AT, 480), keccak256(add(AT, 414), 66))
                     row := calldataload(add(p, 54))
-                    mstore(add(s, 512), add(27, shr(255, row)))
-                    mstore(add(s, 544), calldataload(add(p, 22)))
-                    mstore(add(s, 576), shr(1, shl(1, row)))
+                    mstore(add(AT, 512), add(27, shr(255, row)))
+                    mstore(add(AT, 544), calldataload(add(p, 22)))
+                    mstore(add(AT, 576), shr(1, shl(1, row)))
                     // It fails only for want of gas, and then leaves too little to go on.
-                    pop(staticcall(gas(), 1, add(s, 480), 128, 0, 32))
+                    pop(staticcall(gas(), 1, add(AT, 480), 128, 0, 32))
 
-                    row := and(gt(gt(mload(add(s, 320)), timestamp()), isBad), shr(5, returndatasize()))
+                    row := and(gt(gt(mload(add(AT, 320)), timestamp()), isBad), shr(5, returndatasize()))
                     out := add(out, 32)
                     mstore(out, mul(or(shl(96, mload(0)), low), row))
                 }
             }
-            run(orders.offset, add(orders.offset, mul(mload(found), PACKED_SIZE)), found, m, recipients)
+            if iszero(eq(common, AT)) { revert(0, 0) }
+            run(orders.offset, add(orders.offset, mul(mload(found), PACKED_SIZE)), found, recipients)
         }
     }
 }

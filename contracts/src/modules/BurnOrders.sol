@@ -57,13 +57,14 @@ contract BurnOrders is IBurnOrders, Burning, Spooling, Module {
         bytes calldata orders,
         Link calldata link
     ) external payable nonReentrant returns (uint256 burned) {
+        PackedBurns.Common memory common;
         _checkRunning();
         _checkSubmitter(submitter);
         if (link.id != 0) REFERENCES.link(msg.sender, link);
         bytes26 header = chainId == REMOTE_CHAIN_ID ? BURN_HEADER : _onwardHeader(chainId);
 
-        PackedBurns.Common memory common =
-            PackedBurns.Common(chainId, feeRecipient, submitter, _repairMark(), _minimum, MAX_AMOUNT);
+        (common.chainId, common.feeRecipient, common.submitter) = (chainId, feeRecipient, submitter);
+        (common.repairMark, common.least, common.spread) = (_repairMark(), _minimum, MAX_AMOUNT - _minimum);
         uint256 fees;
         (burned,, fees) = _spool(_redeem(common, _recipientsIn(table), orders), address(0), header);
         _takeFee(fees);

@@ -22,7 +22,7 @@ abstract contract Delivery is Shares {
     using Words for bytes;
 
     /// @dev Admitted entries, with what `Delivered` says of them.
-    /// @param kinds A bit for each kind of entry that may be among them.
+    /// @param kinds A bit for each kind of entry, other than the usual one, that may be among them.
     struct Chunk {
         uint8 lane;
         Tally previous;
@@ -78,10 +78,18 @@ abstract contract Delivery is Shares {
         virtual
         returns (bytes32);
 
-    /// @dev Tells whether this end takes entries of that kind.
+    /// @dev The kind of most entries, which pay nothing for the others' checks.
+    function _usualKind() internal pure virtual returns (uint8);
+
+    /// @dev Tells whether this end takes entries of another kind.
     function _accepts(uint8 kind) internal view virtual returns (bool);
 
-    /// @dev Tells whether settling such an entry now would count toward the daily cap.
+    /// @dev Returns a header that has the entry's own sender and detail.
+    function _plain(bytes26 header) internal view virtual returns (bytes26) {
+        return header;
+    }
+
+    /// @dev Tells whether settling an entry with that plain header now would count toward the daily cap.
     function _spendsDailyCap(bytes26 header) internal view virtual returns (bool);
 
     /// @dev Folds a span's entries until one does not fit the lane or `room`. Returns their bytes and the room left.
@@ -218,10 +226,13 @@ abstract contract Delivery is Shares {
     function _chargeSpan(Walk memory walk, bytes calldata items, uint256[] memory rows) private view returns (uint256) {
         Fold memory fold = walk.fold;
         unchecked {
-            uint8 kind = fold.header.kind();
-            if (!_accepts(kind)) revert IDelivery.EntryDoesNotFitLane(walk.lane, uint64(walk.number + 1));
-            walk.kinds |= uint256(1) << kind;
-            bool isDaily = _spendsDailyCap(fold.header);
+            bytes26 header = fold.header;
+            if (header.kind() != _usualKind()) {
+                if (!_accepts(header.kind())) revert IDelivery.EntryDoesNotFitLane(walk.lane, uint64(walk.number + 1));
+                walk.kinds |= uint256(1) << header.kind();
+                header = _plain(header);
+            }
+            bool isDaily = _spendsDailyCap(header);
             uint256 room = walk.burstRoom - walk.value;
             if (isDaily && walk.dailyRoom - walk.daily < room) room = walk.dailyRoom - walk.daily;
 

@@ -95,16 +95,19 @@ contract Mints is Burning, Expiry, Module {
         return fold.hash;
     }
 
+    function _usualKind() internal pure override returns (uint8) {
+        return DEPOSIT;
+    }
+
     function _accepts(uint8 kind) internal view override returns (bool) {
-        return kind == DEPOSIT || (kind == FAST_DEPOSIT && address(FILLS) != address(0))
-            || (kind == ONWARD_DEPOSIT && TAKES_ONWARD);
+        return (kind == FAST_DEPOSIT && address(FILLS) != address(0)) || (kind == ONWARD_DEPOSIT && TAKES_ONWARD);
     }
 
     /// @dev If expired deposits spent the daily cap, a queue that outlasted their deadline would leave none of it for
     /// mints. SECURITY: they still spend the burst cap, which limits how fast forged refunds can be queued, and each
     /// refund spends the Vault's caps.
     function _spendsDailyCap(bytes26 header) internal view override returns (bool) {
-        return !_isExpired(_plain(header));
+        return !_isExpired(header);
     }
 
     function _charge(Fold memory fold, bytes calldata items, uint256 room, uint256[] memory)
@@ -135,23 +138,35 @@ contract Mints is Burning, Expiry, Module {
     function _sort(Chunk memory chunk) private returns (Sorted memory sorted) {
         bytes memory segments = chunk.segments;
         bytes memory payments = sorted.payments = Words.buffer(segments.length);
-        sorted.expired = _lapsedIn(chunk);
-        uint256 index;
+        (uint256 index, uint256 expired) = (0, 0);
         unchecked {
             for (uint256 offset; offset < segments.length;) {
                 (bytes26 header, uint256 count) = segments.load(offset).split();
                 payments.appendPart(segments, offset + SEGMENT_SIZE, count * PAYMENT_SIZE);
                 offset += SEGMENT_SIZE + count * PAYMENT_SIZE;
-                // A void entry is alone in its segment, and needs no lot.
-                if (header.kind() != FAST_DEPOSIT) {
-                    if (_isExpired(header)) sorted.expired |= Wire.ones(count) << index;
-                } else if (chunk.voided >> index & 1 == 0) {
-                    _takeFills(chunk, sorted, header, index, count);
-                }
+                if (_isExpired(header)) expired |= Wire.ones(count) << index;
                 index += count;
             }
         }
-        sorted.expired &= Wire.ones(index);
+        sorted.expired = _lapsedIn(chunk) & Wire.ones(index);
+        // A fast deposit's header has no deadline, so what was read there means nothing.
+        if (chunk.kinds >> FAST_DEPOSIT & 1 == 1) expired &= ~_sortLots(chunk, sorted);
+        sorted.expired |= expired;
+    }
+
+    /// @dev Takes the fills of a chunk's fast deposits, and returns a bit for each of those entries.
+    function _sortLots(Chunk memory chunk, Sorted memory sorted) private returns (uint256 fast) {
+        unchecked {
+            for ((uint256 offset, uint256 index) = (0, 0); offset < chunk.segments.length;) {
+                (bytes26 header, uint256 count) = chunk.segments.load(offset).split();
+                // A void entry is alone in its segment, and needs no lot.
+                if (header.kind() == FAST_DEPOSIT && chunk.voided >> index & 1 == 0) {
+                    fast |= Wire.ones(count) << index;
+                    _takeFills(chunk, sorted, header, index, count);
+                }
+                (offset, index) = (offset + SEGMENT_SIZE + count * PAYMENT_SIZE, index + count);
+            }
+        }
     }
 
     /// @dev SECURITY: a mint goes to a filler only by clearing a bit, and only paying that entry's recipient sets the bit.
@@ -224,8 +239,7 @@ contract Mints is Burning, Expiry, Module {
         emit IMinter.Skipped(lane, (number - 1) / CHUNK_SIZE, number, reason, refund);
     }
 
-    /// @dev Returns a header that has the deposit's sender and deadline.
-    function _plain(bytes26 header) private view returns (bytes26) {
+    function _plain(bytes26 header) internal view override returns (bytes26) {
         if (header.kind() != FAST_DEPOSIT) return header;
         (bytes32 terms,) = LotTable.find(header);
         // forge-lint: disable-next-line(unsafe-typecast)

@@ -104,8 +104,12 @@ contract Payouts is Parking, Module {
         return hash;
     }
 
+    function _usualKind() internal pure override returns (uint8) {
+        return BURN;
+    }
+
     function _accepts(uint8 kind) internal view override returns (bool) {
-        return kind == BURN || kind == REFUND || (kind == ONWARD_BURN && address(FORWARDER) != address(0));
+        return kind == REFUND || (kind == ONWARD_BURN && address(FORWARDER) != address(0));
     }
 
     function _spendsDailyCap(bytes26) internal pure override returns (bool) {

@@ -60,7 +60,7 @@ func TestCosignersGetTheSameCalldataAndItRunsOnce(t *testing.T) {
 		as   Role
 		from common.Address
 	}{
-		{SetCheckpointSize(w.ends, 77), Guardian, theAdmin}, {Pause(w.ends), Guardian, theAdmin}, {Pause(w.ends), Admin, theAdmin},
+		{SetCheckpointSize(w.ends, 77), Guardian, theAdmin}, {Pause(w.ends), Guardian, theGuardian}, {Pause(w.ends), Admin, theAdmin},
 		{CancelAll(w.ends), Guardian, theGuardian}, {CancelAll(w.ends), Guardian, theGuardian}, {CancelAll(w.ends), Admin, theAdmin},
 	} {
 		first := w.calldata(c.task, Options{As: c.as})

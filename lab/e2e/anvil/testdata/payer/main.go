@@ -1,4 +1,4 @@
-// Command payer sends what the command line of version 1 cannot. scripts/build-version1 builds it in that version's tree.
+// Command payer sends what the command line of version 1 cannot. scripts/build-earlier builds it in that version's tree.
 //
 // Usage: payer OWNER.toml SPONSOR.toml RECIPIENT
 //
