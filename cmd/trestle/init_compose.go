@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -12,7 +14,6 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/fsutil"
-	"trestle.example/trestle/internal/plumbing/keys"
 )
 
 // container is what a Compose file says of a service. The container gets the host's paths, user and network, so that the
@@ -68,16 +69,16 @@ func containerOf(path string) (container, error) {
 		return container{}, fmt.Errorf("%w; `trestle init ROLE` writes the service's file", err)
 	}
 	var file struct {
-		DataDir    string      `toml:"data_dir"`
-		Key        keys.Config `toml:"key"`
-		SponsorKey keys.Config `toml:"sponsor_key"`
+		keysOfFile
+		DataDir string `toml:"data_dir"`
 	}
 	if err := toml.Unmarshal(text, &file); err != nil {
 		return container{}, fmt.Errorf("%s: %w", path, err)
 	}
-	configfile.Resolve(path, &file.DataDir, &file.Key.PKCS11.Module, &file.SponsorKey.PKCS11.Module)
-	return container{
-		User: fmt.Sprintf("%d:%d", os.Getuid(), os.Getgid()), Config: path, Folder: filepath.Dir(path), DataDir: file.DataDir,
-		Module: cmp.Or(file.Key.PKCS11.Module, file.SponsorKey.PKCS11.Module),
-	}, nil
+	module := cmp.Or(file.Key.PKCS11.Module, file.SponsorKey.PKCS11.Module, file.Onward.Key.PKCS11.Module)
+	for _, name := range slices.Sorted(maps.Keys(file.Routes)) {
+		module = cmp.Or(module, file.Routes[name].Key.PKCS11.Module, file.Routes[name].SponsorKey.PKCS11.Module)
+	}
+	configfile.Resolve(path, &file.DataDir, &module)
+	return container{User: fmt.Sprintf("%d:%d", os.Getuid(), os.Getgid()), Config: path, Folder: filepath.Dir(path), DataDir: file.DataDir, Module: module}, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/filler"
+	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/monitor"
 	"trestle.example/trestle/internal/services/signer"
 )
@@ -35,14 +38,18 @@ func inANetwork(t *testing.T) (flags []string) {
 
 func TestInitWritesEachRolesFileForANetwork(t *testing.T) {
 	flags := inANetwork(t)
-	for _, role := range []string{"signer", "coordinator", "monitor", "api", "client"} {
+	for _, role := range []string{"signer", "coordinator", "monitor", "api", "filler", "client"} {
 		must.NoError(t, runInit(append([]string{role, "--config", "etc/" + role + ".toml"}, flags...)...))
 	}
+	must.NoError(t, runInit(append([]string{"gateway", "--one-disk", "--config", "blank"}, flags...)...))
+	must.NoError(t, os.WriteFile("gateway.toml", bytes.ReplaceAll(must.Get(os.ReadFile("blank")), []byte("API_KEY_SHA256"), bytes.Repeat([]byte("a"), 64)), 0o600))
 	counts := []int{
+		len(must.Get(must.Get(gateway.LoadConfig("gateway.toml")).Served(must.Get(configfile.LoadNetwork("network.toml"))))),
+		len(must.Get(filler.LoadConfig("etc/filler.toml")).Routes),
 		len(must.Get(signer.LoadConfig("etc/signer.toml")).Routes), len(must.Get(coordinator.LoadConfig("etc/coordinator.toml")).Routes),
 		len(must.Get(api.LoadConfig("etc/api.toml")).Routes), len(must.Get(client.LoadFile("etc/client.toml")).Routes),
 	}
-	if !slices.Equal(counts, []int{3, 3, 3, 2}) { // A client moves the route in use to its [brindle].
+	if !slices.Equal(counts, []int{3, 3, 3, 3, 3, 2}) { // A client moves the route in use to its [brindle].
 		t.Errorf("the files have %v routes", counts)
 	}
 	if key := must.Get(loadKeyTable("etc/coordinator.toml", "", false, true)); key != must.Get(coordinator.LoadConfig("etc/coordinator.toml")).Onward.Key {

@@ -105,7 +105,7 @@ func TestAComposeFileFollowsTheServicesFile(t *testing.T) {
 		t.Error("it replaces a Compose file, or writes one for a service that has no file")
 	}
 
-	must.NoError(t, os.WriteFile("monitor.toml", []byte("[key.pkcs11]\nmodule = '/opt/hsm.so'"), 0o600))
+	must.NoError(t, os.WriteFile("monitor.toml", []byte("[route.cedar.key.pkcs11]\nmodule = '/opt/hsm.so'"), 0o600))
 	must.NoError(t, runInit("compose", "monitor"))
 	expectInFile(t, "monitor.compose.yaml", `restart: "no"`, `target: "/opt/hsm.so"`)
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -38,7 +39,9 @@ func (s *Service) Route(route protocol.Route) *Route {
 
 // DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
 func (r *Route) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
-	return r.dialQuorum(r.End(side).ChainID, onHead, urls)
+	nodes := ethrpc.DialQuorum(r.End(side).ChainID, urls...)
+	r.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
+	return nodes
 }
 
 // Mount serves a route's handler under its prefix, and also at the root if it is the first route.

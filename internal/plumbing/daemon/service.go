@@ -43,10 +43,9 @@ type Service struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	Tasks
-	// Network, Deployment and Key are set by Open. Deployment is the first route's.
-	Network    protocol.Network
-	Deployment protocol.Deployment
-	Key        keys.Key
+	// Network and Key are set by Open.
+	Network protocol.Network
+	Key     keys.Key
 
 	maxConnections int
 	ops            service.Ops
@@ -73,7 +72,6 @@ func (s *Service) AllowConnections(more int) { s.maxConnections += more }
 func Open(name string, ops service.Ops, networkFile string, key keys.Config) (s *Service, err error) {
 	s = New(name, ops)
 	if s.Network, err = configfile.LoadNetwork(networkFile); err == nil {
-		s.Deployment = s.Network[0].Deployment
 		s.Key, err = keys.Open(key)
 	}
 	return s, err
@@ -87,11 +85,6 @@ func TuneCollector(percent int, memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
 	}
-}
-
-// DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
-func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
-	return s.dialQuorum(s.Deployment.End(side).ChainID, onHead, urls)
 }
 
 // Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
 )
 
@@ -26,10 +25,4 @@ func (t *Tasks) Try(task func(context.Context) error) { t.all = append(t.all, ta
 // Loop adds a task that runs the function Loop.
 func (t *Tasks) Loop(log *slog.Logger, wake service.Wake, interval time.Duration, step func(context.Context) error) {
 	t.Go(func(ctx context.Context) { service.Loop(ctx, log, wake, interval, step) })
-}
-
-func (t *Tasks) dialQuorum(chainID uint64, onHead func(), urls []string) *ethrpc.Quorum {
-	nodes := ethrpc.DialQuorum(chainID, urls...)
-	t.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
-	return nodes
 }
