@@ -113,7 +113,7 @@ func sendingTo(c *client.Client, nodes *ethrpc.Quorum, payer client.Key, movesTr
 	if movesTransfers && !c.Config().KeepPending {
 		return nodes.Eager()
 	}
-	return &replacingOnlyItsOwn{Quorum: nodes.Eager(), account: payer.Address(), mayBeAllowed: movesTransfers}
+	return &replacingOnlyItsOwn{Guesser: nodes.Eager(), account: payer.Address(), mayBeAllowed: movesTransfers}
 }
 
 // whenChanged passes on each error that differs from the last.
@@ -130,7 +130,7 @@ func whenChanged(onError func(error)) func(error) {
 // replacingOnlyItsOwn sends a transaction only if its nonce is free, or one that it has sent with before. A relayer outbids
 // whatever holds its next nonce, and that may be one of the account's payments.
 type replacingOnlyItsOwn struct {
-	*ethrpc.Quorum
+	*ethrpc.Guesser
 	account common.Address
 	// mayBeAllowed means that --replace-pending would lift the limit.
 	mayBeAllowed bool
@@ -149,5 +149,5 @@ func (r *replacingOnlyItsOwn) Send(ctx context.Context, tx *types.Transaction) e
 		}
 		r.own.Store(tx.Nonce(), true)
 	}
-	return r.Quorum.Send(ctx, tx)
+	return r.Guesser.Send(ctx, tx)
 }

@@ -34,7 +34,7 @@ type floodState struct {
 type flooding struct {
 	*act
 	key    keys.Key
-	nodes  *ethrpc.Quorum
+	nodes  *ethrpc.Guesser
 	source bridge.Bridge
 }
 

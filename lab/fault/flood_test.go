@@ -54,7 +54,7 @@ func TestAFloodHoldsBackItsFirstNonceUntilTheRestAreTaken(t *testing.T) {
 	must.NoError(t, server.RegisterName("eth", &pickyNode{pool: map[uint64]common.Hash{}, blocks: map[common.Hash]*common.Hash{}}))
 	node := httptest.NewServer(server)
 	defer node.Close()
-	f := flooding{act: &act{evidence: map[string]any{}}, nodes: ethrpc.DialQuorum(1, node.URL)}
+	f := flooding{act: &act{evidence: map[string]any{}}, nodes: ethrpc.DialQuorum(1, node.URL).BestEffort()}
 	defer f.nodes.Close()
 	_, err := f.land(t.Context(), []*types.Transaction{types.NewTx(&types.LegacyTx{}), types.NewTx(&types.LegacyTx{Nonce: 1})})
 	must.NoError(t, err)

@@ -18,7 +18,7 @@ import (
 // Discover fills in an End from its address alone, for someone who has no deployment file. It takes what more than half of the
 // nodes say, or one of two.
 func Discover(ctx context.Context, urls []string, bridge common.Address) (protocol.End, error) {
-	dial := func(chainID uint64) *ethrpc.Quorum {
+	dial := func(chainID uint64) ethrpc.Nodes {
 		if len(urls) == 2 {
 			return ethrpc.DialQuorum(chainID, urls...).BestEffort()
 		}

@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,23 +34,6 @@ var (
 type effort struct {
 	isBestEffort, isEager, countsLaggards bool
 	maxAge                                time.Duration
-}
-
-// BestEffort returns the same nodes for a caller that must get on with however few are left, and whose acts the contracts
-// check: one that sends a payment or a pause. Most nodes still decide where they can. Where they are down or hang, the others'
-// word is taken, and where it is one's word against another's, they are believed in turns. Nothing that is read through it may
-// be reported as a fact.
-func (q *Quorum) BestEffort() *Quorum { return &Quorum{q.panel, effort{isBestEffort: true}, q.pinned} }
-
-// Overtaking is BestEffort, and also follows a node that is not Behind by that limit when most are.
-func (q *Quorum) Overtaking(maxAge time.Duration) *Quorum {
-	return &Quorum{q.panel, effort{isBestEffort: true, maxAge: cmp.Or(maxAge, DefaultMaxAge)}, q.pinned}
-}
-
-// Eager is BestEffort for a caller that must keep pace with its fastest node, and can unlearn a lie: see Misled. Until the nodes
-// contradict each other, it waits only a moment for those that are slower. They must be watched.
-func (q *Quorum) Eager() *Quorum {
-	return &Quorum{q.panel, effort{isBestEffort: true, isEager: true}, q.pinned}
 }
 
 // Misled reports, once, that an answer without a majority may have been false. The caller should forget what it has been told.

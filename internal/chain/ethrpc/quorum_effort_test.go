@@ -39,7 +39,7 @@ func TestOnALedgerThatIdlesALiarCannotOvertake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle := 10 * time.Minute
 		q := quorumOf(&fake{lag: idle, invents: 5, says: lie}, &fake{lag: idle}, &fake{lag: idle})
-		for _, q := range []*ethrpc.Quorum{q.BestEffort(), q.Overtaking(time.Hour)} {
+		for _, q := range []ethrpc.Nodes{q.BestEffort(), q.Overtaking(time.Hour)} {
 			if err := readAll(t.Context(), q, newest()-600); err != nil {
 				t.Error(err)
 			}
@@ -150,13 +150,13 @@ func TestGoodNodesThatAreSlowStillContradictALiar(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		good    string
-		request func(*ethrpc.Quorum) (isTrue bool)
+		request func(ethrpc.Nodes) (isTrue bool)
 	}{
-		"the state": {`{"result":"0x1"}`, func(q *ethrpc.Quorum) bool {
+		"the state": {`{"result":"0x1"}`, func(q ethrpc.Nodes) bool {
 			nonce, _ := q.Nonce(t.Context(), common.Address{}, common.Hash{50})
 			return nonce == truth
 		}},
-		"a transaction": {refuses("exceeds the configured cap (1.00 ether)"), func(q *ethrpc.Quorum) bool {
+		"a transaction": {refuses("exceeds the configured cap (1.00 ether)"), func(q ethrpc.Nodes) bool {
 			return ethrpc.IsOverFeeCap(q.Send(t.Context(), types.NewTx(new(types.DynamicFeeTx))))
 		}},
 	} {
@@ -227,7 +227,7 @@ func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
 func TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow(t *testing.T) {
 	for _, delay := range []time.Duration{1100 * time.Millisecond, 2500 * time.Millisecond, never} {
 		inBubble(t, delay.String(), func(t *testing.T) {
-			nodes := func() *ethrpc.Quorum {
+			nodes := func() ethrpc.Nodes {
 				return quorumOf(&fake{says: lie}, &fake{delay: delay}, &fake{delay: delay}).Eager()
 			}
 			want := map[bool]int64{false: truth}[delay == never]
@@ -281,11 +281,11 @@ func TestAMedianTipIsNotAwaitedForAWholeBlock(t *testing.T) {
 }
 
 func TestAnEagerQuorumAsksOneNodeForLogsUntilItFails(t *testing.T) {
-	for name, fail := range map[string]func(*fake, *ethrpc.Quorum){
-		"hangs":   func(near *fake, _ *ethrpc.Quorum) { near.delay = never },
-		"is down": func(near *fake, _ *ethrpc.Quorum) { near.isDown = true },
-		"lags":    func(near *fake, _ *ethrpc.Quorum) { near.lag = time.Minute },
-		"lies":    func(near *fake, q *ethrpc.Quorum) { near.says = lie; q.Rotate() },
+	for name, fail := range map[string]func(*fake, *ethrpc.Guesser){
+		"hangs":   func(near *fake, _ *ethrpc.Guesser) { near.delay = never },
+		"is down": func(near *fake, _ *ethrpc.Guesser) { near.isDown = true },
+		"lags":    func(near *fake, _ *ethrpc.Guesser) { near.lag = time.Minute },
+		"lies":    func(near *fake, q *ethrpc.Guesser) { near.says = lie; q.Rotate() },
 	} {
 		inBubble(t, name, func(t *testing.T) {
 			spare, near := &fake{delay: 10 * time.Millisecond, isWatched: true}, &fake{isWatched: true}

@@ -274,8 +274,8 @@ func (q *Quorum) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 // Ask makes any JSON-RPC call of dialled nodes, and returns the result that more than half give. A result of null is ErrNotFound.
 // T should hold only the fields that are needed, and tidy, unless it is nil, removes whatever else may differ between nodes.
 // Through At, only nodes that hold that block count, but the result may be from a later one.
-func Ask[T any](ctx context.Context, q *Quorum, tidy func(*T), method string, args ...any) (T, error) {
-	return byNumber(ctx, q, textOf, func(ctx context.Context, node *seat) (none T, _ error) {
+func Ask[T any](ctx context.Context, nodes Nodes, tidy func(*T), method string, args ...any) (T, error) {
+	return byNumber(ctx, nodes.quorum(), textOf, func(ctx context.Context, node *seat) (none T, _ error) {
 		dialled, ok := node.Client.(*Node)
 		if !ok {
 			return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)

@@ -53,8 +53,9 @@ func TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime(t *testing.T) {
 	const roundTrip, roundTrips = 10 * time.Millisecond, 13
 	for name, bad := range faults {
 		for place := range 3 {
-			for mode, derive := range map[string]func(*ethrpc.Quorum) *ethrpc.Quorum{
-				"strict": func(q *ethrpc.Quorum) *ethrpc.Quorum { return q }, "best effort": (*ethrpc.Quorum).BestEffort, "dialled": ethrpc.AsIfDialled,
+			for mode, derive := range map[string]func(*ethrpc.Quorum) ethrpc.Nodes{
+				"strict": func(q *ethrpc.Quorum) ethrpc.Nodes { return q }, "best effort": func(q *ethrpc.Quorum) ethrpc.Nodes { return q.BestEffort() },
+				"dialled": func(q *ethrpc.Quorum) ethrpc.Nodes { return ethrpc.AsIfDialled(q) },
 			} {
 				inBubble(t, fmt.Sprint(name, "/", place, "/", mode), func(t *testing.T) {
 					nodes := []*fake{{delay: roundTrip}, {delay: roundTrip}, {delay: roundTrip}}

@@ -191,12 +191,12 @@ func quorumOf(nodes ...*fake) *ethrpc.Quorum {
 }
 
 // readAll makes one request of each kind, and returns an error unless each answer is true and the head has that height.
-func readAll(ctx context.Context, q *ethrpc.Quorum, height uint64) error {
+func readAll(ctx context.Context, q ethrpc.Nodes, height uint64) error {
 	head, err := q.Head(ctx)
 	if err != nil || head != trueBlock(height) {
 		return errors.Join(fmt.Errorf("the head is %+v, and not block %d", head, height), err)
 	}
-	at, from := q.At(head), new(big.Int).SetUint64(height-2)
+	at, from := ethrpc.Linked(q, head), new(big.Int).SetUint64(height-2)
 	output, callErr := q.Call(ctx, ethereum.CallMsg{}, head.Hash)
 	gas, gasErr := q.EstimateGas(ctx, ethereum.CallMsg{}, head.Hash)
 	nonce, nonceErr := q.PendingNonce(ctx, common.Address{})

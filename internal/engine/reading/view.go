@@ -21,10 +21,11 @@ import (
 type View struct {
 	*Ledger
 	bridge.Bridge
-	Nodes *ethrpc.Quorum
+	// Nodes is a Guesser only if the view is Behind.
+	Nodes ethrpc.Nodes
 	Head  ethrpc.Header
 	// Unpinned is nodes without the check that an answer is of head's branch, which is good enough for an estimate.
-	Unpinned *ethrpc.Quorum
+	Unpinned ethrpc.Nodes
 
 	// Behind is why the view is good only for what is final, and for sending.
 	Behind error
@@ -57,8 +58,9 @@ type LedgerState struct {
 // At returns the ledger as of a block, as most of the listed nodes show it.
 func (l *Ledger) At(head ethrpc.Header) *View { return l.Through(l.Nodes, head) }
 
-func (l *Ledger) Through(unpinned *ethrpc.Quorum, head ethrpc.Header) *View {
-	nodes := unpinned.Linked(head)
+// Through is At for any nodes of the ledger. If they guess, the caller must set Behind.
+func (l *Ledger) Through(unpinned ethrpc.Nodes, head ethrpc.Header) *View {
+	nodes := ethrpc.Linked(unpinned, head)
 	return &View{
 		Ledger: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, Nodes: nodes, Head: head, Unpinned: unpinned, Receipts: new(sync.Map),
 		Behind: l.Named(ethrpc.Behind(head, 0, l.MaxHeadAge, time.Now())),

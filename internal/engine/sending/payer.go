@@ -20,7 +20,7 @@ const keptViews = 64
 
 // payer is a key that pays for gas, and the ledger as its txmgr.Account sees it.
 type payer struct {
-	*ethrpc.Quorum
+	*ethrpc.Guesser
 	endpoint *reading.Ledger
 	account  *txmgr.Account
 	views    *lru.Cache[common.Hash, *reading.View]
@@ -46,7 +46,7 @@ func (c *Client) payerOf(l *reading.Ledger, key reading.Key) (_ *payer, leave fu
 func (c *Client) sharedPayer(l *reading.Ledger, key reading.Key) (_ *payer, leave func()) {
 	payers, _ := c.shared.payers.LoadOrStore(l.ChainID, new(perAccount[*payer]))
 	return payers.(*perAccount[*payer]).use(key.Address(), func() *payer {
-		p := &payer{Quorum: l.Nodes.Overtaking(l.MaxHeadAge), endpoint: l, views: lru.NewCache[common.Hash, *reading.View](keptViews)}
+		p := &payer{Guesser: l.Nodes.Overtaking(l.MaxHeadAge), endpoint: l, views: lru.NewCache[common.Hash, *reading.View](keptViews)}
 		p.account = txmgr.NewAccount(p, l.ChainID, key, l.MaxFeeGwei)
 		return p
 	})
@@ -80,8 +80,8 @@ func (p *payer) look(ctx context.Context) (*reading.View, error) {
 	if err != nil || at.Behind == nil {
 		return at, err
 	}
-	if head, err := p.Quorum.Head(ctx); err == nil && head.Number > at.Head.Number && p.Size() > 1 {
-		ahead := p.endpoint.Through(p.Quorum, head)
+	if head, err := p.Guesser.Head(ctx); err == nil && head.Number > at.Head.Number && p.Size() > 1 {
+		ahead := p.endpoint.Through(p.Guesser, head)
 		ahead.Behind, ahead.IsAlone = at.Behind, at.IsAlone || p.Size() > 2
 		return ahead, nil
 	}

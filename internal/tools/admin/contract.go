@@ -108,7 +108,7 @@ var endpoint, inbox, escrow, mint, governance = bridge.Endpoint, bridge.Inbox, b
 type viewBatch struct {
 	ctx      context.Context
 	contract *Contract
-	nodes    *ethrpc.Quorum // those of branch
+	nodes    ethrpc.Nodes // those of branch
 	branch   bridge.Bridge
 	head     ethrpc.Header
 	status   bridge.Status
@@ -161,8 +161,8 @@ func (b Bridge) readAudited(ctx context.Context, snapshot *audit.Snapshot, side 
 	return b[side].readAt(ctx, b[side].Nodes, snapshot.Ledgers[side].Head, nil)
 }
 
-func (c *Contract) readAt(ctx context.Context, nodes *ethrpc.Quorum, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, nodes: nodes.Linked(block), head: block, holders: map[common.Address]roleHolder{}}
+func (c *Contract) readAt(ctx context.Context, nodes ethrpc.Nodes, block ethrpc.Header, err error) *viewBatch {
+	r := &viewBatch{ctx: ctx, contract: c, nodes: ethrpc.Linked(nodes, block), head: block, holders: map[common.Address]roleHolder{}}
 	r.branch = bridge.Bridge{RPC: r.nodes, End: c.End}
 	if err == nil {
 		r.status, err = r.branch.Status(ctx, block.Hash)

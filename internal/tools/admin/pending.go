@@ -51,7 +51,7 @@ func newPendingTx(c command) *pendingTx {
 }
 
 // nodes returns the nodes to send through. An urgent command goes out through however few are left.
-func (tx *pendingTx) nodes() *ethrpc.Quorum {
+func (tx *pendingTx) nodes() ethrpc.Nodes {
 	if contract := tx.contract(); tx.isUrgent() {
 		return contract.Nodes.Overtaking(contract.Fresh.MaxAge)
 	}
@@ -94,7 +94,7 @@ func (tx *pendingTx) isHeardOf(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	block, _ := tx.ranAt(ctx, tx.nodes().Linked(head), head)
+	block, _ := tx.ranAt(ctx, ethrpc.Linked(tx.nodes(), head), head)
 	return block != 0
 }
 

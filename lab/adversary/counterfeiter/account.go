@@ -29,7 +29,7 @@ type Account struct {
 	key       keys.Key
 	address   common.Address
 	chainID   uint64
-	nodes     *ethrpc.Quorum
+	nodes     *ethrpc.Guesser
 	nonce     uint64
 	hasFailed bool // its last transaction
 }

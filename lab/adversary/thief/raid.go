@@ -33,7 +33,7 @@ var quiet = slog.New(slog.DiscardHandler)
 type raid struct {
 	*Thief
 	route         protocol.Leg
-	nodes         *ethrpc.Quorum
+	nodes         *ethrpc.Guesser
 	inbox, source bridge.Bridge
 
 	played      play // the last
@@ -54,7 +54,7 @@ type offer struct {
 	txs []common.Hash
 }
 
-func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Quorum) *raid {
+func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Guesser) *raid {
 	route := t.Deployment.Leg(direction)
 	return &raid{
 		Thief: t, route: route, nodes: destination, offers: map[uint64]offer{},

@@ -103,7 +103,7 @@ func ascending(signers []keys.Key) []keys.Key {
 // Run steals until ctx ends.
 func (t *Thief) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	var nodes [2]*ethrpc.Quorum
+	var nodes [2]*ethrpc.Guesser
 	for _, side := range protocol.Sides {
 		nodes[side] = ethrpc.DialQuorum(t.Deployment.End(side).ChainID, t.URLs[side]...).Eager()
 		defer nodes[side].Close()

@@ -61,7 +61,7 @@ func Run(ctx context.Context, config coordinator.Config) error {
 
 // deliver adds the tasks of one direction. It has its own connections, so that a large reply for another never delays it.
 func (r Route) deliver(config coordinator.Config, feeds feed.Reader, direction protocol.Direction) (driver *coordinator.Driver) {
-	dial := func(side protocol.Side) *ethrpc.Quorum {
+	dial := func(side protocol.Side) *ethrpc.Guesser {
 		return r.DialQuorum(side, func() { driver.Wake() }, r.Ledgers[side].URLs...).Eager()
 	}
 	source, destination := dial(direction.Source()), dial(direction.Destination())
