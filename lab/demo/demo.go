@@ -1,4 +1,4 @@
-// Package demo takes a visitor through the three ways in which a transfer ends, on a running network.
+// Package demo takes a visitor through the kinds of transfer, on a running network.
 // It runs the real trestle program and shows each command, so that what one sees is what one can type.
 package demo
 
@@ -43,7 +43,7 @@ type Tour struct {
 	Out     io.Writer
 }
 
-// Run follows one transfer each to a mint, a release and a refund, and then says what to try next.
+// Run follows one transfer of each kind to its end, and then says what to try next.
 func (t Tour) Run(ctx context.Context) error {
 	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPorts(t.Plan)...)
 	if err != nil {
@@ -51,17 +51,24 @@ func (t Tour) Run(ctx context.Context) error {
 	}
 	t.heading("The web app is at " + app + ", with a funded test wallet. What follows shows there too.")
 
-	t.heading("1 of 3. A deposit: dollars are locked on Ashgrove, and as many backed tokens are minted on Brindle.")
-	if err := t.run(ctx, "deposit", "250", "--wait"); err != nil {
-		return err
+	second := t.Plan.Scenario.RouteNames()[1]
+	for _, step := range []struct{ heading, command string }{
+		{"1 of 5. A fast deposit: dollars are locked on Ashgrove, and a filler pays their recipient on Brindle at once, for a small fee.",
+			"deposit 100 --fast --spendable"},
+		{"2 of 5. An ordinary deposit has no fee. It waits for its confirmations, and as many backed tokens are then minted.",
+			"deposit 250 --wait"},
+		{"3 of 5. An onward transfer: backed tokens go from Brindle, through Ashgrove, to a second destination.",
+			"burn 120 --to " + second + " --wait"},
+		{"4 of 5. A redemption: backed tokens are destroyed there, and that route's Escrow releases dollars to a friend.",
+			"burn 99.50 --route " + second + " --to " + t.Plan.Accounts[network.WalletKey(2)].String() + " --wait"},
+	} {
+		t.heading(step.heading)
+		if err := t.run(ctx, strings.Fields(step.command)...); err != nil {
+			return err
+		}
 	}
 
-	t.heading("2 of 3. A burn: backed tokens are destroyed on Brindle, and the Vault releases dollars to a friend.")
-	if err := t.run(ctx, "burn", "99.50", "--to", t.Plan.Accounts[network.WalletKey(2)].String(), "--wait"); err != nil {
-		return err
-	}
-
-	t.heading("3 of 3. A stuck deposit: Brindle refuses its recipient, and the sender calls the Vault without checking.\n" +
+	t.heading("5 of 5. A stuck deposit: Brindle refuses its recipient, and the sender calls the Vault without checking.\n" +
 		"It cannot be minted. Instead of blocking those behind it, it is skipped and refunded.")
 	if err := t.showRefund(ctx); err != nil {
 		return fmt.Errorf("show a refund: %w", err)
@@ -129,7 +136,8 @@ Or in another terminal, from this folder, try:
   PROGRAM deposit 12.50 --ref invoice-1 --wait    # run it twice: it pays once
   PROGRAM deposit 30000 --quote                   # a larger amount waits for more confirmations
   PROGRAM burn 5 --wait --json
-  PROGRAM status deposits/0/2
+  PROGRAM status deposits/0/3
+  PROGRAM audit                                   # proves each route's backing from the ledgers
   PROGRAM balance
 
 GATEWAY

@@ -25,7 +25,7 @@ import (
 )
 
 // ClientFile is the path of the config for trestle's client commands. Its key is the first wallet's.
-func (p *Plan) ClientFile() string { return p.path(p.clientFile()) }
+func (p *Plan) ClientFile() string { return p.path(clientFile) }
 
 // declared says of a lone URL that it is one node, as all of the lab's are.
 func declared(urls []string) []string {
@@ -35,19 +35,19 @@ func declared(urls []string) []string {
 	return urls
 }
 
-func (p *Plan) clientFile() string { return p.Own("client") + ".toml" }
+const clientFile = "client.toml"
 
 func (p *Plan) clientConfig() client.File {
-	file := client.File{DeploymentFile: p.deploymentFile(), Config: client.Config{Signers: p.Route().Under(URLs(p.WithRole(Signer))...)}}
-	for chain, urls := range []*[]string{&file.Ashgrove.URLs, &file.Brindle.URLs} {
-		for _, url := range p.Sockets(protocol.Side(chain)) {
-			*urls = append(*urls, url+p.nodePath())
+	nodes := func(route *Plan, side protocol.Side) (config client.NodeConfig) {
+		for _, url := range route.Sockets(side) {
+			config.URLs = append(config.URLs, url+route.nodePath())
 		}
-		*urls = declared(*urls)
+		config.URLs, config.MaxHeadAge.Duration = declared(config.URLs), route.clientHeadAge(side)
+		return config
 	}
-	for side, nodes := range []*client.NodeConfig{&file.Ashgrove, &file.Brindle} {
-		nodes.MaxHeadAge.Duration = p.clientHeadAge(protocol.Side(side))
-	}
+	file := client.File{DeploymentFile: networkFile, Config: client.Config{Signers: URLs(p.WithRole(Signer)), Ashgrove: nodes(p, protocol.Ashgrove)}}
+	w := &wiring{Plan: p}
+	file.Brindle, file.Routes = tables(w, file.Brindle, func(table *client.NodeConfig) { *table = nodes(w.Plan, protocol.Brindle) })
 	if p.Wallets > 0 {
 		file.Key = client.KeyFile{
 			Keystore: filepath.Join(keysDir, WalletKey(1)+".json"), PasswordFile: filepath.Join(keysDir, passwordFile),

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -177,13 +178,13 @@ func (p *Plan) writeConfigs() error {
 		deployment := route.Deployment()
 		deployment.Ashgrove.Labels, deployment.Brindle.Labels = p.Labels[protocol.Ashgrove], p.Labels[protocol.Brindle]
 		if route.Scenario.Route() > 0 {
-			deployment.Brindle.Labels = protocol.Labels{Name: route.Scenario.RouteName()}
+			deployment.Brindle.Labels = protocol.Labels{Name: strings.ToUpper(route.Route().Name[:1]) + route.Route().Name[1:]}
 		}
-		if err := errors.Join(writeTOML(route.ClientFile(), route.clientConfig()), writeTOML(route.DeploymentFile(), deployment)); err != nil {
+		if err := writeTOML(route.DeploymentFile(), deployment); err != nil {
 			return err
 		}
 	}
-	return writeTOML(p.NetworkFile(), network)
+	return errors.Join(writeTOML(p.NetworkFile(), network), writeTOML(p.ClientFile(), p.clientConfig()))
 }
 
 func writeTOML(path string, value any) error {

@@ -169,9 +169,9 @@ func Erase(dir string) error {
 	}
 	var names []string
 	for _, route := range p.Routes() {
-		names = append(names, route.deploymentFile(), route.clientFile())
+		names = append(names, route.deploymentFile())
 	}
-	return p.remove(append(names, networkFile, manifestFile, processesDir, scratchDir, genesisDir, keysDir, planFile)...)
+	return p.remove(append(names, networkFile, clientFile, manifestFile, processesDir, scratchDir, genesisDir, keysDir, planFile)...)
 }
 
 // EraseData removes what a stopped network has stored, which is nearly all of its size. Configs and logs stay.

@@ -23,7 +23,7 @@ func (r *run) probe(ctx context.Context, route *network.Plan, report *Report) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	began := time.Now()
-	if output, err := exec.CommandContext(ctx, r.Programs.Trestle, "audit", "--config", route.ClientFile()).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, r.Programs.Trestle, "audit", "--config", route.ClientFile(), "--route", route.Route().Name).CombinedOutput(); err != nil {
 		report.Fail(Unanswered, fmt.Sprintf("trestle audit: %v: %s", err, output))
 	}
 	report.AuditSeconds += time.Since(began).Round(time.Millisecond).Seconds()

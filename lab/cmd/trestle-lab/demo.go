@@ -14,13 +14,13 @@ import (
 const demoBlockTime = 2 * time.Second
 
 func demoCommand() *cobra.Command {
-	layout := layoutFlags{leastAPIs: 1, fillers: 1} // The API serves the web app.
+	layout := layoutFlags{leastAPIs: 1, fillers: 1, secondDestination: "cedar"} // The API serves the web app.
 	command := &cobra.Command{
 		Use:   "demo --dir DIR",
-		Short: "Start a new network with short blocks, show three transfers, and keep it running",
-		Long: `Like up, but it replaces any network in DIR, and Ashgrove's blocks take 2s unless you say otherwise.
-It takes three transfers to their ends (a mint, a release and a refund), and serves the web app with a
-funded test wallet. Ctrl-C stops everything.`,
+		Short: "Start a new network with short blocks, show five transfers, and keep it running",
+		Long: `Like up, but it replaces any network in DIR, has two destinations and a filler, and Ashgrove's blocks take 2s
+unless you say otherwise. It shows a fast deposit, an ordinary one, an onward transfer, a redemption and a refund,
+and serves the web app with a funded test wallet. Ctrl-C stops everything.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if layout.blockTimes[protocol.Ashgrove] == 0 {

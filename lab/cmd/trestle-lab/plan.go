@@ -49,13 +49,14 @@ Copy DIR to each host, and there run: trestle-lab up --dir DIR --host NAME`,
 
 // layoutFlags are the flags that describe a new network.
 type layoutFlags struct {
-	dir, scenario string
-	light         bool
-	leastAPIs     int
-	fillers       int
-	float         uint64
-	blockTimes    [2]time.Duration
-	options       network.Options
+	secondDestination string // its name, for a scenario that has only Brindle
+	dir, scenario     string
+	light             bool
+	leastAPIs         int
+	fillers           int
+	float             uint64
+	blockTimes        [2]time.Duration
+	options           network.Options
 }
 
 func (l *layoutFlags) register(command *cobra.Command) {
@@ -117,6 +118,9 @@ func (l *layoutFlags) create() (plan *network.Plan, err error) {
 	}
 	if l.fillers != 0 && s.Fillers.Count == 0 {
 		s.Fillers.Count, s.Fillers.Inventory = l.fillers, fillerInventory
+	}
+	if l.secondDestination != "" && len(s.Destinations) == 0 {
+		s.Destinations = []scenario.Destination{{Name: l.secondDestination, ChainSettings: s.Brindle}}
 	}
 	if err := s.Validate(); err != nil {
 		return nil, err

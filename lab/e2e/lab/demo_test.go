@@ -51,8 +51,8 @@ func TestDemoRunsTwice(t *testing.T) {
 	}
 
 	watch([]string{"sent in transaction"}, func() {})
-	watch([]string{"The web app is at http://127.0.0.1:", "250 was minted", "99.5 was paid", "refunded: Brindle refused", "150.5 backed tokens", "Ctrl-C here"}, func() {
-		status := exec.CommandContext(t.Context(), networktest.Programs(t).Trestle, "status", "deposits/0/2")
+	watch([]string{"The web app is at http://127.0.0.1:", "A filler paid 99.95", "250 was minted", "arrived: ", "99.5 was paid", "refunded: Brindle refused", "229.95 backed tokens", "20.5 backed tokens", "Ctrl-C here"}, func() {
+		status := exec.CommandContext(t.Context(), networktest.Programs(t).Trestle, "status", "deposits/0/3")
 		status.Env = append(os.Environ(), "TRESTLE_CLIENT="+filepath.Join(dir, "client.toml"))
 		if output, err := status.CombinedOutput(); err != nil || !strings.HasPrefix(string(output), "refunded") {
 			t.Errorf("after the tour, a suggested command gave %v:\n%s", err, output)
