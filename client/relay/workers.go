@@ -42,7 +42,7 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	}
 	patience := coordinator.DefaultConfig().Patience.Duration
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
-		Route: c.Route().Leg(direction), Source: source.Eager(), RotateSource: source.Rotate,
+		Route: c.Route().Leg(direction), LedgerName: c.Route().Ledger, Source: source.Eager(), RotateSource: source.Rotate,
 		Destination: sendingTo(c, destination, payer, signers != nil), Overtaken: destination.Overtaken,
 		Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
 		Key:    payer, Limits: limits, Patience: patience, Log: silent,

@@ -43,7 +43,7 @@ func (r *Relayer) staleness(destination ethrpc.Header, now time.Time) (err error
 	}
 	check := func(side protocol.Side, head ethrpc.Header) {
 		if behind := ethrpc.Behind(head, 0, ethrpc.DefaultMaxAge, now); ethrpc.ReasonOf(behind) == ethrpc.Stale {
-			err = errors.Join(err, fmt.Errorf("signed transfers are waiting, and the %s nodes look stale: %w", side, behind))
+			err = errors.Join(err, fmt.Errorf("signed transfers are waiting, and the %s nodes look stale: %w", r.options.LedgerName(side), behind))
 		}
 	}
 	check(r.options.Route.Direction.Destination(), destination)

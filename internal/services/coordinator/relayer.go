@@ -23,6 +23,8 @@ import (
 type Options struct {
 	Route               protocol.Leg
 	Source, Destination ethrpc.Client
+	// LedgerName, if set, gives the ledgers their own names in messages.
+	LedgerName func(protocol.Side) string
 	// RotateSource, if set, makes Source fail over to another of its nodes.
 	RotateSource func()
 	// Misled, if set, reports once that a node's answer has turned out to be false.
@@ -139,6 +141,9 @@ type Relayer struct {
 func NewRelayer(options Options) *Relayer {
 	if options.Background == nil {
 		options.Background = func(task func()) { task() }
+	}
+	if options.LedgerName == nil {
+		options.LedgerName = protocol.Side.String
 	}
 	r := new(Relayer)
 	r.reset(options, newMetrics(options.Metrics))

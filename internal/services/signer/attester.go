@@ -57,6 +57,7 @@ type Attester struct {
 	store       Store
 	maxHeadAge  time.Duration
 	feed        *Feed
+	ledgerName  func(protocol.Side) string
 	// maxDestinationAge is maxHeadAge for the other ledger, which may be idle for longer.
 	maxDestinationAge time.Duration
 
@@ -132,6 +133,7 @@ func NewAttester(
 		key:         key,
 		store:       store,
 		maxHeadAge:  maxHeadAge,
+		ledgerName:  protocol.Side.String,
 		feed:        newFeed(key.Address()),
 		window:      newWindow(bridge.Bridge{RPC: source, End: route.Source}, route.Origin()),
 	}
@@ -294,11 +296,11 @@ func (a *Attester) publish(err error) {
 	a.feed.update(page, lanes, err)
 }
 
-func (a *Attester) sourceName() string { return "the " + a.route.Direction.Source().String() + " node" }
+func (a *Attester) sourceName() string { return a.nodeName(a.route.Direction.Source()) }
 
-func (a *Attester) destinationName() string {
-	return "the " + a.route.Direction.Destination().String() + " node"
-}
+func (a *Attester) destinationName() string { return a.nodeName(a.route.Direction.Destination()) }
+
+func (a *Attester) nodeName(side protocol.Side) string { return "the " + a.ledgerName(side) + " node" }
 
 func (a *Attester) attest(ctx context.Context, now time.Time) error {
 	if a.settlement == nil {
@@ -411,8 +413,8 @@ func (a *Attester) checkFresh(head ethrpc.Header, now time.Time) error {
 	case !isStale(head.Time, a.maxHeadAge, now):
 		return nil
 	case (age - otherAge).Abs() > a.maxHeadAge/2:
-		return fmt.Errorf("the %s node is stale: by this machine's clock its newest block, %d, is older than %s",
-			a.route.Direction.Source(), head.Number, a.maxHeadAge)
+		return fmt.Errorf("%s is stale: by this machine's clock its newest block, %d, is older than %s",
+			a.sourceName(), head.Number, a.maxHeadAge)
 	case !steady || !otherSteady:
 		return fmt.Errorf("both nodes look equally stale, so this machine's clock may be fast; "+
 			"signing resumes once both ledgers have advanced in real time for %s", a.maxHeadAge)

@@ -65,7 +65,7 @@ func attest(route *daemon.Route, ledgers [2]NodeConfig, key keys.Key, folder *ro
 	for _, source := range protocol.Sides {
 		leg := route.Leg(source.Outbound())
 		attester := NewAttester(leg, nodes[source], nodes[source.Other()], key, folder.store(leg.Direction), ledgers[source].MaxHeadAge.Duration)
-		attester.maxDestinationAge = ledgers[source.Other()].MaxHeadAge.Duration
+		attester.maxDestinationAge, attester.ledgerName = ledgers[source.Other()].MaxHeadAge.Duration, route.Ledger
 		feeds[leg.Direction], onHead[source] = attester.Feed(), drive(route, attester)
 	}
 	route.Ready = func() error { return readiness(feeds) }

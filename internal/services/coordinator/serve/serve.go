@@ -66,7 +66,8 @@ func (r Route) deliver(config coordinator.Config, feeds feed.Reader, direction p
 	}
 	source, destination := dial(direction.Source()), dial(direction.Destination())
 	driver = coordinator.NewDriver(feeds, r.Under(config.Signers...), coordinator.Options{
-		Route: r.Leg(direction), Source: source, RotateSource: source.Rotate, Destination: destination, Overtaken: destination.Overtaken,
+		Route: r.Leg(direction), LedgerName: r.Ledger,
+		Source: source, RotateSource: source.Rotate, Destination: destination, Overtaken: destination.Overtaken,
 		Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
 		Key:    r.Key, Limits: r.Ledgers[direction.Destination()],
 		Standby: config.Standby, Patience: config.Patience.Duration,
