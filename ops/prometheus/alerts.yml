@@ -259,6 +259,15 @@ groups:
         annotations:
           summary: "Route {{ $labels.route }}: The gateway's database lacks batches that a ledger has run, so it takes and sends nothing."
           runbook: docs/runbooks/alerts.md#gatewayneedsrecovery
+      - alert: GatewayDatabaseHasNoStandby
+        expr: >-
+          max(trestle_gateway_database_standbys) == 0
+          and (max(trestle_gateway_database_awaits_standby) == 1 or max(max_over_time(trestle_gateway_database_standbys[1d])) > 0)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway's database has no standby left, so payments wait or are on one disk only."
+          runbook: docs/runbooks/alerts.md#gatewaydatabasehasnostandby
       - alert: GatewayHasNoLeader
         expr: max by (route) (trestle_gateway_leader) == 0
         for: 1m

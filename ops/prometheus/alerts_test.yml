@@ -291,6 +291,38 @@ tests:
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: [] }
 
+  - name: a gateway with one disk has no standby to lose
+    interval: 30s
+    input_series:
+      - { series: trestle_gateway_database_standbys, values: "0x10" }
+      - { series: trestle_gateway_database_awaits_standby, values: "0x10" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 3m, exp_samples: [] }
+
+  - name: a switchover leaves a primary alone for a moment
+    interval: 30s
+    input_series:
+      - { series: trestle_gateway_database_standbys, values: "2x4 NaN 0 1x3" }
+      - { series: trestle_gateway_database_awaits_standby, values: "1x10" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 3m, exp_samples: [] }
+
+  - name: commits wait for a standby that is not there
+    interval: 30s
+    input_series:
+      - { series: trestle_gateway_database_standbys, values: "0x10" }
+      - { series: trestle_gateway_database_awaits_standby, values: "1x10" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 3m, exp_samples: [{ labels: '{alertname="GatewayDatabaseHasNoStandby"}', value: 1 }] }
+
+  - name: a primary goes on without the standby that it had
+    interval: 30s
+    input_series:
+      - { series: trestle_gateway_database_standbys, values: "1 0x9" }
+      - { series: trestle_gateway_database_awaits_standby, values: "0x10" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 3m, exp_samples: [{ labels: '{alertname="GatewayDatabaseHasNoStandby"}', value: 1 }] }
+
   - name: a gateway in every kind of trouble
     interval: 30s
     input_series:
