@@ -21,6 +21,12 @@
 //
 // [Client.LookUp] says which references are used. Only [Client.Cancel] can show that a payment will never be made.
 //
+// # Routes and speeds
+//
+// A Client sends on one route, which joins the home ledger to one destination. [Client.On] gives the client of another.
+// An Order can be Fast, which offers a small fee to whoever pays its recipient at once, or go Onward to another route's destination.
+// [Client.QuoteOrder] says what an order would cost and wait for.
+//
 // # Finding the money
 //
 // Every answer comes at once, and is true of the two blocks in its AsOf. Those include this client's own payments.

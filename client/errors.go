@@ -48,16 +48,6 @@ var (
 	ErrMayHaveArrived = following.ErrMayHaveArrived
 )
 
-// UnknownError is the answer that there is no such transfer up to some blocks. It says nothing of later ones.
-type UnknownError = reading.UnknownError
-
-// Ran places a transaction that succeeded.
-type Ran = reading.Ran
-
-// UsedError names the references that keep a call from paying. It matches ErrUsed, and ErrConflict, ErrCancelled or
-// ErrExpired if any of them is so. It comes with ErrRefused only if all of those uses are final.
-type UsedError = reading.UsedError
-
 // These match a *UsedError.
 var (
 	ErrUsed      = reading.ErrUsed
@@ -65,9 +55,3 @@ var (
 	ErrCancelled = reading.ErrCancelled
 	ErrExpired   = reading.ErrExpired
 )
-
-// OrderError comes with the refusal of a batch over one of its orders. The others may be sent without it.
-type OrderError = sending.OrderError
-
-// RowPaidError comes with the refusal of a payroll's row that another account has paid.
-type RowPaidError = sending.RowPaidError

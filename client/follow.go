@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -37,9 +36,6 @@ func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfe
 	return c.engine.StatusOf(ctx, id)
 }
 
-// WaitOptions adjust a wait. The zero value waits until the transfers have ended, and reports no progress.
-type WaitOptions = following.WaitOptions
-
 // Wait follows a transaction's transfers until all have ended, and returns them. Check that each is Spendable, because a
 // transfer can end without paying its recipient. With an error, Wait returns the state that it last saw.
 //
@@ -67,9 +63,6 @@ func (c *Client) CatchUp(ctx context.Context) error {
 func (c *Client) LastRepair(ctx context.Context, direction protocol.Direction) (time.Time, error) {
 	return c.engine.LastRepair(ctx, direction)
 }
-
-// Lost has the transfers of one direction that were carried out, and that their source has lost.
-type Lost = following.Lost
 
 // LostSince reads the repairs of a direction from a time on. It reads each incident once, and nothing if there has been no repair.
 func (c *Client) LostSince(ctx context.Context, direction protocol.Direction, since time.Time) (Lost, error) {

@@ -5,16 +5,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 )
-
-// Quote gives the conditions that a new transfer would meet.
-type Quote = reading.Quote
-
-// FastQuote is what a fast deposit would cost, and how deposits like it have fared.
-type FastQuote = reading.FastQuote
 
 // Quote is QuoteOrder for a caller that knows only the amount.
 func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (Quote, error) {
@@ -29,9 +22,6 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 	return c.engine.QuoteOrder(ctx, from, order)
 }
 
-// Estimate is what many payments would cost and wait for.
-type Estimate = sending.Estimate
-
 // Estimate prices any number of payments with text references, sent in full batches. The error is ErrRefused if the bridge
 // takes no payments in that direction now.
 func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
@@ -43,18 +33,6 @@ func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amo
 func (c *Client) CheckQueue(ctx context.Context, orders []Order) error {
 	return c.engine.CheckQueue(ctx, orders)
 }
-
-// Review is what the ledgers show about some orders of one sender.
-type Review = sending.Review
-
-// Verdict says why an order cannot be paid. It is zero if it can.
-type Verdict = sending.Verdict
-
-// RowPayer is who has paid a payroll's row, and in which block of its source.
-type RowPayer = sending.RowPayer
-
-// Obstacle is the kind of thing that keeps an order from being paid.
-type Obstacle = sending.Obstacle
 
 // The obstacles.
 const (
@@ -75,11 +53,8 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 	return c.engine.Review(ctx, from, orders)
 }
 
-// Balance is what one address holds on both ledgers.
-type Balance = reading.Balance
-
-// Holding is what an address has on one ledger.
-type Holding = reading.Holding
+// Pays reports whether a payment that Review has found is the order's, at any speed.
+func (c *Client) Pays(paid *Payment, order Order) bool { return c.engine.Pays(paid, order) }
 
 // Balance reads an address's balances. A transfer that is still in flight appears on neither ledger.
 func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, error) {

@@ -10,9 +10,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Reference is a sender's own name for a payment: a text, or a number in a series.
-type Reference = reading.Reference
-
 // Text returns a text reference.
 func Text(text string) Reference {
 	return reading.Text(text)
@@ -28,9 +25,6 @@ func ReferenceOf(o Order) Reference {
 	return sending.ReferenceOf(o)
 }
 
-// State is what has become of a reference.
-type State = reading.State
-
 // The states.
 const (
 	Unused    = reading.Unused // A transaction or a signed order that is on its way may still pay it.
@@ -39,17 +33,9 @@ const (
 	Expired   = reading.Expired // It is a number behind its window. It may or may not have been paid, and never will be now.
 )
 
-// Use says what has become of one reference.
-type Use = reading.Use
-
-// Uses has a Use for each reference that was asked about, in the same order.
-type Uses = reading.Uses
-
-// Payment is what a reference paid on its source. Status says whether it has arrived.
-type Payment = reading.Payment
-
 // LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly.
+// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly,
+// and any text is if another route has paid it.
 func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	return c.engine.LookUp(ctx, direction, from, references...)
 }

@@ -10,9 +10,6 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// Order is one payment across the bridge.
-type Order = sending.Order
-
 // Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
 func Deposit(to common.Address, amount protocol.Amount, reference string) Order {
 	return sending.Deposit(to, amount, reference)
@@ -39,9 +36,6 @@ const (
 	MaxFillFeeBps     = sending.MaxFillFeeBps
 )
 
-// Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
-type Sent = sending.Sent
-
 // Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
@@ -66,6 +60,7 @@ const MaxRows = sending.MaxRows
 // SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
 // none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
 // An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
+// The orders must have one speed, filler's fee, last ledger and refund address, and all or none must be rows.
 // Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
 //
 // It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
@@ -80,10 +75,3 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
 	return c.engine.PayDebt(ctx, payer, creditor)
 }
-
-// SmartAccount is a contract that holds money, such as a Safe. Pass it to this package wherever a Key is asked for.
-// An EIP-7702 account does not need one, because its own key can still send transactions.
-type SmartAccount = sending.SmartAccount
-
-// Call is a call of a contract. Value is in wei.
-type Call = sending.Call

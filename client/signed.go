@@ -10,12 +10,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
-type Authorization = sending.Authorization
-
-// Form says which EIP-712 type a sender has signed. Authorize chooses it.
-type Form = sending.Form
-
 // The forms.
 const (
 	Plain  = sending.Plain  // Deposit or Burn, which has no fee, offer, last ledger or submitter
@@ -35,9 +29,6 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	return c.engine.Submit(ctx, payer, a)
 }
 
-// Result is what became of one order of SubmitBatch. Its fields are what Submit would return.
-type Result = sending.Result
-
 // SubmitBatch is Submit for any number of signed orders, of any senders and directions. It packs them into few transactions,
 // in which one bad order holds up no other, and returns a Result for each once it is in a block or refused.
 // Burns that a key has signed with a number of its window cost the least gas.
@@ -54,7 +45,7 @@ func (c *Client) NextInWindow(ctx context.Context, owner common.Address) (uint64
 	return c.engine.NextInWindow(ctx, owner)
 }
 
-// CheckOrder refuses an order that is invalid regardless of the ledgers' state.
+// CheckOrder refuses an order that is invalid on one route, regardless of the ledgers' state.
 func CheckOrder(d protocol.Deployment, order Order) error {
 	return sending.CheckOrder(d, order)
 }

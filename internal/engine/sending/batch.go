@@ -36,6 +36,7 @@ const (
 // SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
 // none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
 // An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
+// The orders must have one speed, filler's fee, last ledger and refund address, and all or none must be rows.
 // Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
 //
 // It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
