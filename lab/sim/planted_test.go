@@ -180,13 +180,14 @@ var stagedBugs = map[string][]plantedBug{
 
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
-	plantAll(t, "TestSample", bugs)
+	plantAll(t, ".", "TestSample", bugs)
+	plantAll(t, "./fillersim", "TestSample", fillerBugs)
 	for test, staged := range stagedBugs {
-		plantAll(t, test, staged)
+		plantAll(t, ".", test, staged)
 	}
 }
 
-func plantAll(t *testing.T, test string, bugs []plantedBug) {
+func plantAll(t *testing.T, folder, test string, bugs []plantedBug) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			original, _ := filepath.Abs(filepath.Join("../..", bug.file))
@@ -205,7 +206,7 @@ func plantAll(t *testing.T, test string, bugs []plantedBug) {
 					t.Fatal(err)
 				}
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+test+"$", ".", "-seeds", "1000").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+test+"$", folder, "-seeds", "1000").CombinedOutput()
 			finding := regexp.MustCompile(`(seed \d+|stage_test.go:\d+): (` + bug.foundAs + `) at tick.*`).Find(output)
 			if finding == nil {
 				t.Fatalf("it was not found as %q:\n%s", bug.foundAs, output)

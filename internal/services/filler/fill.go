@@ -40,11 +40,11 @@ func (f *Filler) fill(ctx context.Context, now time.Time) error {
 		return err
 	}
 	facts := f.facts(now)
-	// Only a lot that could be filled alone is worth a request.
+	// Only a lot that could be filled alone, or that it may have filled, is worth a request.
 	var wanted []*lot
 	payments := 0
 	for _, l := range open {
-		if l.why = f.Config.objection(l, facts); l.why == none && payments < maxPayments {
+		if l.why = f.Config.objection(l, facts); (l.why == none || l.tries > 0) && payments < maxPayments {
 			wanted, payments = append(wanted, l), payments+len(l.payments)
 		}
 	}
@@ -126,7 +126,7 @@ func (f *Filler) whyNotLane(ctx context.Context, q *queue) error {
 	if backlog := f.dest.backlogs[q.lane]; backlog.Count > f.passedCount(q) && f.dest.head.Time <= backlog.EndsAt() {
 		return errors.New("the Minter has marked the lane's deposits as a backlog that will lapse")
 	}
-	if finalAt := f.home.rule.FinalAt(q.lane, next.Block); finalAt <= f.home.head.Number {
+	if finalAt := f.home.rule.FinalAt(q.lane, next.Block); finalAt < f.home.head.Number {
 		final, err := f.Home.HeaderByNumber(ctx, finalAt)
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ import (
 
 const (
 	// idleEvery is how often a filler with nothing to do looks at the destination, unless the home ledger has a new block.
-	idleEvery = 5 * time.Second
+	idleEvery = 15 * time.Second
 	// maxSettleDepth bounds the wait for a block to settle, which is otherwise as long as the destination's lane 0 waits.
 	maxSettleDepth = 16
 )

@@ -91,18 +91,20 @@ func (q *queue) follow(ctx context.Context, tip bridge.Tally) error {
 		q.forget()
 		return fmt.Errorf("%d deposits wait for their mints", tip.Count-q.base.Count)
 	}
-	for range readsPerStep {
-		if q.end() == tip.Position {
-			return nil
+	unfinished := errReading
+	for reads := 0; q.end() != tip.Position; reads++ {
+		if reads == readsPerStep {
+			return unfinished
 		}
 		switch err := q.extend(ctx, tip); {
 		case (errors.Is(err, errDisagree) || errors.Is(err, bridge.ErrBadLogs)) && len(q.runs) > 0:
 			q.forget() // A reorg has replaced some of them.
+			unfinished = err
 		case err != nil && !errors.Is(err, bridge.ErrSearching):
 			return err
 		}
 	}
-	return errReading
+	return nil
 }
 
 func (q *queue) extend(ctx context.Context, tip bridge.Tally) error {

@@ -22,17 +22,11 @@ var faults = []fault{
 	{"reorg at the destination", "", (*world).reorgDestination},
 	{"crash", "", func(w *world) func() { pick(w, w.hosts...).process = nil; return nil }},
 	{"crash after a reorg", "", func(w *world) func() { w.reorgDestination(); pick(w, w.hosts...).process = nil; return nil }},
-	{"crash in a crowd", "pool", func(w *world) func() {
-		end := w.crowd()
-		w.after(w.between(2, 8), func() { pick(w, w.hosts...).process = nil })
-		return end
-	}},
 	{"freeze", "host", func(w *world) func() {
 		h := pick(w, w.hosts...)
 		h.isOff = true
 		return func() { h.isOff = false }
 	}},
-	{"crowd", "pool", (*world).crowd},
 	{"flaky nodes", "nodes", (*world).flake},
 	{"lying node", "nodes", (*world).lie},
 	{"stall", "bridge", func(w *world) func() { w.isStalled = true; return func() { w.isStalled = false } }},
@@ -44,6 +38,14 @@ var faults = []fault{
 		return func() { w.refuse(h.key.Address(), false) }
 	}},
 	{"deep reorg and repair", "bridge", (*world).deepReorg},
+}
+
+// delays keep fills waiting.
+var delays = []fault{
+	{"crowd", "pool", (*world).crowd},
+	{"crowd", "pool", (*world).crowd},
+	{"crash with a hidden mempool", "pool", (*world).hide},
+	{"lost replies", "replies", func(w *world) func() { w.dest.losesReplies = 0.6; return func() { w.dest.losesReplies = 0 } }},
 }
 
 func (w *world) after(ticks int, do func()) {
@@ -96,6 +98,24 @@ func (w *world) reorgDestination() func() {
 func (w *world) crowd() func() {
 	w.dest.uptake, w.dest.favoursOld = pick(w, 0, 0, 0.3), true
 	return func() { w.dest.uptake = 1 }
+}
+
+// hide keeps the fillers' transactions out of blocks, crashes them, and brings those transactions back once they have started again.
+func (w *world) hide() func() {
+	w.dest.uptake = 0
+	w.after(w.between(4, 9), func() {
+		hidden := w.dest.pool
+		w.dest.pool, w.dest.uptake = map[slot][]evmtest.Tx{}, 1
+		for _, h := range w.hosts {
+			h.process = nil
+		}
+		w.after(w.between(5, 9), func() {
+			for at, versions := range hidden {
+				w.dest.pool[at] = append(versions, w.dest.pool[at]...)
+			}
+		})
+	})
+	return func() {}
 }
 
 func (w *world) flake() func() {

@@ -27,6 +27,8 @@ type ledger struct {
 	// uptake is the chance that a block takes a filler's next transaction, and favoursOld that it takes the first version.
 	uptake     float64
 	favoursOld bool
+	// losesReplies is the chance that a node takes a transaction and reports a failure.
+	losesReplies float64
 
 	answers map[question]answer
 	events  map[common.Hash][]bridge.Run // the Queued logs of each block

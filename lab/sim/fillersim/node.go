@@ -105,7 +105,7 @@ func (*node) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1
 
 // Send implements ethrpc.Client.
 func (n *node) Send(_ context.Context, tx *types.Transaction) error {
-	if n.ledger.accept(tx); n.fails() {
+	if n.ledger.accept(tx); n.fails() || n.ledger.w.chance(n.ledger.losesReplies) {
 		return errDown
 	}
 	return nil

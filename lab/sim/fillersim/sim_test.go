@@ -20,19 +20,19 @@ var (
 func TestSample(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	var (
-		mu       sync.Mutex
-		reached  = map[string]int{}
-		failures atomic.Int64
+		mu        sync.Mutex
+		reached   = map[string]int{}
+		hasFailed atomic.Bool
 	)
 	t.Run("seed", func(t *testing.T) {
 		for seed := *first; seed < *first+*seeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				if t.Parallel(); failures.Load() >= 10 {
+				if t.Parallel(); hasFailed.Load() {
 					t.SkipNow()
 				}
 				t.Cleanup(func() {
 					if t.Failed() {
-						failures.Add(1)
+						hasFailed.Store(true)
 					}
 				})
 				w := newWorld(t, seed)

@@ -117,10 +117,22 @@ func (w *world) play() {
 		})
 	}
 	var chosen []fault
-	for range w.between(2, 5) {
-		chosen = append(chosen, pick(w, faults...))
+	switch w.pass(6); w.between(1, 5) {
+	case 1: // The next delivery makes a waiting fill harmless, so here there is none, and the limit is soon reached.
+		chosen, w.isStalled, w.load = append(chosen, pick(w, delays...), pick(w, delays...), pick(w, faults[2:5]...)), true, pick(w, 0.3, 0.9)
+		w.after(50, func() { w.isStalled = false })
+		for _, h := range w.hosts {
+			h.config.MaxAtRisk, h.config.MaxStall.Duration, h.process = protocol.Amount(w.between(2_000, 6_000))*dollar, time.Hour, nil
+			h.config.MaxPerSender = h.config.MaxAtRisk
+		}
+		w.pass(6)
+	case 2:
+		chosen = append(chosen, faults[0], delays[0])
+	default:
+		for range w.between(2, 5) {
+			chosen = append(chosen, pick(w, slices.Concat(faults, delays)...))
+		}
 	}
-	w.pass(6)
 	for range w.between(40, 70) {
 		if w.chance(0.2) {
 			w.inject(pick(w, chosen...))
