@@ -182,6 +182,7 @@ var stagedBugs = map[string][]plantedBug{
 func TestPlantedBugsAreFound(t *testing.T) {
 	plantAll(t, ".", "TestSample", bugs)
 	plantAll(t, "./fillersim", "TestSample", fillerBugs)
+	plantAll(t, "./fillersim", "Test(FillsFromBefore|ALateFill).*", stagedFillerBugs)
 	for test, staged := range stagedBugs {
 		plantAll(t, ".", test, staged)
 	}

@@ -2,6 +2,7 @@ package fillersim
 
 import (
 	"errors"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -217,5 +218,40 @@ func TestEndsWithoutFillsAreRefusedByName(t *testing.T) {
 	h := w.hire(usual)
 	if w.pass(6); !errors.Is(h.process.Report().Stop, bridge.ErrMissingFeature) || len(w.dest.signed) > 0 {
 		t.Errorf("it sent %d transactions, and says %v", len(w.dest.signed), h.process.Report().Stop)
+	}
+}
+
+func TestFillsFromBeforeACrashCannotRunAfterIt(t *testing.T) {
+	w, h := stage(t, func(c *filler.RouteConfig) { c.MaxAtRisk, c.MaxTxGas = 1_000*dollar, 400_000 })
+	w.dest.uptake = 0
+	for range 20 {
+		w.send(w.usualOrder(senders[0], 50*dollar))
+	}
+	w.pass(w.blockTicks)
+	hidden := w.dest.pool
+	w.home.reorg(1, func(evmtest.Tx) []evmtest.Tx { return nil })
+	w.dest.pool, w.dest.uptake, h.process = map[slot][]evmtest.Tx{}, 1, nil
+	w.pass(6)
+	w.lose(1_000 * dollar)
+	w.dest.pool = hidden
+	w.judgeEnd()
+}
+
+func TestALateFillDoesNotFollowTheMintOfARenumberedLot(t *testing.T) {
+	w, _ := stage(t, usual)
+	w.dest.uptake = 0
+	ahead := w.usualOrder(senders[0], dollar)
+	ahead.offer = protocol.Offer{}
+	w.send(ahead)
+	recipients := w.send(w.usualOrder(senders[1], dollar))
+	w.pass(w.blockTicks)
+	signed := maps.Clone(w.dest.pool)
+	w.home.reorg(1, func(tx evmtest.Tx) []evmtest.Tx {
+		return slices.DeleteFunc([]evmtest.Tx{tx}, func(tx evmtest.Tx) bool { return tx.From == ahead.sender })
+	})
+	w.calm()
+	w.dest.pool, w.dest.uptake = signed, 1
+	if w.pass(2); len(w.readBooks().credits[recipients[0]]) != 1 || w.reached["fill signed"] == 0 {
+		t.Errorf("the recipient got %v", w.readBooks().credits)
 	}
 }
