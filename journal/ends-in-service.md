@@ -26,7 +26,7 @@ A bridge is now 15 contracts on Ashgrove and 17 on Brindle, for about 26,000,000
 With the Minter moving first, that is also what keeps a fast deposit from being made before it can be minted.
 
 A Forwarder could be created knowing the other routes, which would save one of two timelocks that run side by side anyway. Nothing lists a Forwarder's routes, so a verifier could not tell a false one among them.
-It is created with none, and its creation is compared in full. A move keeps the Forwarder, since readers know only one. Replacing it needs the file to list the earlier ones first.
+It is created with none, and its creation is compared in full. A move must keep the Forwarder to pass verification, since readers know only one. Replacing it needs the file to list the earlier ones first.
 
 The gas table now moves its bridges as `deploy` does. With other addresses among the dead ends, a mint and a burn came to 23,003, which was over the target until the packed burn was made cheaper.
 

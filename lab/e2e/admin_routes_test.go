@@ -69,7 +69,8 @@ func TestARouteIsAddedConnectedRetiredAndPausedWithTheOthers(t *testing.T) {
 	admin(network.AdminKey, "disconnect", "--route", "elm", "--by", "elm", "--send", "--wait").Expect(0, "stop carrying onward transfers to brindle")
 	admin(network.AdminKey, "status", "--only", "ashgrove").Expect(0, "to elm: connected", "to brindle: not connected", "ashgrove/elm: running, epoch")
 
-	defer w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()()
+	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
+	defer func() { w.must(thaw()) }()
 	admin(network.GuardianKey, "pause", "--send").Expect(1, "ashgrove/brindle: done", "ashgrove/elm: done", "\nelm: done", "FAILED: brindle")
 	admin(network.AdminKey, "status", "--route", "elm").Expect(0, "ashgrove/elm: paused", "\nelm: paused")
 	if !w.status(deployed.Ashgrove).Paused {

@@ -67,7 +67,7 @@ func drillMove(t *testing.T, from bridge.Release) {
 	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
 		d.handOver(file, side)
 		d.awaitTraffic(d.audit(), 8)
-		for _, end := range slices.Concat(d.current.Ashgrove.Ends(), d.current.Ashgrove.Helpers(), deployed.Ashgrove.Helpers()) {
+		for _, end := range slices.Concat(d.current.Ashgrove.Ends(), d.current.Ashgrove.Helpers(), d.net.Deployment().Ashgrove.Helpers()) {
 			burn := minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar)), ChainId: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), Recipient: end})
 			_, err := d.node(protocol.Brindle).CallContract(d.ctx, ethereum.CallMsg{From: d.bob.Address(), To: &d.current.Brindle.Bridge, Data: burn}, nil)
 			if revert, _ := errors.AsType[bridge.Revert](bridge.Explain(err)); revert.Name != "BadRecipient" {

@@ -100,19 +100,20 @@ func (c Contract) readClaims(ctx context.Context, at common.Hash) (claimed claim
 	return claimed, nil
 }
 
-// keptRecords returns the predecessor's records that the file names too. Any other is the end's own.
+// keptRecords returns the predecessor's records, which the file must name. The contracts would let a move replace the Forwarder,
+// but readers need its logs for every onward burn that it has held.
 func (c Contract) keptRecords(ctx context.Context, at common.Hash) (kept protocol.End, _ error) {
 	if len(c.local.Earlier) == 0 {
 		return kept, nil
 	}
 	old, err := bridge.PartsOf(ctx, c.nodes, c.local.Predecessor(), at)
-	same := func(old, named common.Address) common.Address {
-		if old == named {
-			return old
+	kept = protocol.End{Rows: old.Rows, Fills: old.Fills, Forwarder: old.Forwarder}
+	for _, part := range []bridge.Part{bridge.RowsPart, bridge.FillsPart, bridge.ForwarderPart} {
+		if record := part.In(kept); record != (common.Address{}) && record != part.In(c.local) {
+			return kept, fmt.Errorf("it does not keep its predecessor's record %s; %w", record, bridge.ErrOtherContract)
 		}
-		return common.Address{}
 	}
-	return protocol.End{Rows: same(old.Rows, c.local.Rows), Fills: same(old.Fills, c.local.Fills), Forwarder: same(old.Forwarder, c.local.Forwarder)}, err
+	return kept, err
 }
 
 // readInherited asks the predecessor, and not the new contracts, which of them must be its own.

@@ -85,6 +85,36 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 	}
 }
 
+func TestAVaultWithAPartMissingReplacedOrMisroutedIsRefused(t *testing.T) {
+	for want, alter := range map[string]func(*bridge.Settings, *bridge.Layout){
+		"names no OnwardDeposits": func(_ *bridge.Settings, l *bridge.Layout) {
+			l.Parts = slices.DeleteFunc(l.Parts, func(part bridge.Part) bool { return part == bridge.OnwardPart })
+		},
+		"what created the Forwarder": func(s *bridge.Settings, _ *bridge.Layout) {
+			s.Routes = append(s.Routes, bridge.RouteTo(audittest.Deployment))
+		},
+		"does not keep": func(_ *bridge.Settings, l *bridge.Layout) { l.Parts = slices.Insert(l.Parts, 0, bridge.ForwarderPart) },
+	} {
+		w := audittest.NewPrevious(t)
+		if want == "does not keep" {
+			w = audittest.New(t)
+		}
+		file, settings := w.Deployment, audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+		settings.Inherited = w.Status(protocol.Ashgrove).Contracts
+		layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts(protocol.Ashgrove, file.Ashgrove)}
+		alter(&settings, &layout)
+		file.Ashgrove = layout.End(file.Ashgrove)
+		for _, part := range layout.Parts {
+			w.Must(w.Ashgrove.Mine(evmtest.Creation(layout.Deployer, settings.Creation(part, layout, file.Leg(protocol.Deposits)).Input())))
+			file.Ashgrove.CreatedIn = append(file.Ashgrove.CreatedIn, w.Ashgrove.Tip().Number)
+		}
+		vault := At(serve(t, w.Ashgrove), file, protocol.Ashgrove)
+		if err := errors.Join(vault.VerifyCode(t.Context(), w.Ashgrove.Tip().Hash), vault.VerifyCreation(t.Context())); !errors.Is(err, ErrNotOurs) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
 func TestAnAddressWithoutTheContractIsAVerdictAndNotAFailedRequest(t *testing.T) {
 	returnsAWord := program.New().Return(0, common.HashLength).Bytes()
 	for name, code := range map[string][]byte{"no code": nil, "another contract": returnsAWord} {

@@ -150,8 +150,11 @@ func (w *move) bySignedOrder(private *ecdsa.PrivateKey) func(string) error {
 			return err
 		}
 		payment, err := w.gateway.Create(w.t.Context(), rand.Text(), payments.Request{Order: &order})
-		if err == nil {
-			payment, err = w.gateway.Wait(w.t.Context(), payment.ID, payments.Sent)
+		for err == nil && (payment.Status == payments.Queued || payment.Status == payments.Sending) && service.Sleep(w.t.Context(), 100*time.Millisecond) {
+			if payment.Reason.Code == "order_refused" {
+				return errors.New(payment.Reason.Message)
+			}
+			payment, err = w.gateway.Get(w.t.Context(), payment.ID)
 		}
 		if err == nil && payment.Status == payments.Failed {
 			err = fmt.Errorf("the order has failed: %+v", payment.Progress)
@@ -254,7 +257,7 @@ func (w *move) checkEndings() {
 	w.ashgrove.awaitBalance(bob, due[protocol.Ashgrove]/protocol.Unit)
 	w.brindle.awaitBalance(bob, due[protocol.Brindle]/protocol.Unit)
 	w.t.Log(w.parties["admin"].expect(0, "Sound", "audit"))
-	if status := w.parties["admin"].expect(0, "running", "admin", "status"); strings.Contains(status, "lacks") || strings.Contains(status, "paused") {
+	if status := w.parties["admin"].expect(0, "running", "admin", "status"); strings.Contains(status, "lacks") || strings.Contains(status, ": paused") {
 		w.t.Errorf("after the move, the status is\n%s", status)
 	}
 }
