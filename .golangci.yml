@@ -118,8 +118,8 @@ linters:
             - "${config-path}/internal/services/api/index/*.go"
             - "!$test"
           deny:
-            - { pkg: trestle.example/trestle/client, desc: what the index and the client share belongs in transfer }
-            - { pkg: trestle.example/trestle/internal/engine, desc: what the index and the client share belongs in transfer }
+            - { pkg: trestle.example/trestle/client, desc: what the index and the client share belongs in transfer or gather }
+            - { pkg: trestle.example/trestle/internal/engine, desc: what the index and the client share belongs in transfer or gather }
     forbidigo:
       forbid:
         - { pattern: '^protocol\.', msg: "the checker may take only the names of the two ledgers from protocol" }

@@ -75,7 +75,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 			l.indexer.CurrentAt = uint64(last.at.Unix())
 		}
 		l.indexer.Now = uint64(l.now().Unix())
-		more, err := l.indexer.Step(ctx, head)
+		more, err := l.indexer.Step(ethrpc.WithBudget(ctx), head)
 		if l.failure.Store(&err); err != nil {
 			return err
 		}
