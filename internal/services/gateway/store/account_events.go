@@ -29,7 +29,7 @@ func (t *session) indexEvents(rows []eventRow, left int64) {
 		}
 	}
 	t.execGiven(`INSERT INTO gateway_account_events
-		SELECT account, (SELECT max(last) FROM gateway_last_events own WHERE own.route = given.route) - later FROM given`, []string{"route", "account", "later"}, values)
+		SELECT account, (SELECT last FROM gateway_last_events own WHERE own.route = given.route ORDER BY last DESC LIMIT 1) - later FROM given`, []string{"route", "account", "later"}, values)
 }
 
 // EventsOf is Events for one account. Its work does not grow with the others' events. It returns none only if there are none.

@@ -126,7 +126,7 @@ func (t *session) takeIn(arrivals []arrival) error {
 		return nil
 	}
 	var rows []row
-	var holds, keys []int64
+	var holds []int64
 	var recalled []*newcomer
 	for _, a := range arrivals {
 		t.state.noteArrival(&a)
@@ -140,10 +140,9 @@ func (t *session) takeIn(arrivals []arrival) error {
 				recalled = append(recalled, n)
 			}
 		}
-		keys = append(keys, a.number, int64(a.token))
+		t.exec("DELETE FROM gateway_arrivals WHERE number = $1 AND token = $2", a.number, int64(a.token))
 	}
 	t.insert("gateway_payments", rows, "")
-	t.execGiven("DELETE FROM gateway_arrivals WHERE (number, token) IN (SELECT number, token FROM given)", []string{"number", "token"}, keys)
 	if len(holds) > 0 {
 		t.exec("DELETE FROM gateway_holds WHERE claim = ANY($1)", holds)
 	}

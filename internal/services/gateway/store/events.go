@@ -28,7 +28,7 @@ ALTER TABLE gateway_events ADD COLUMN previous BIGINT NOT NULL DEFAULT 0`,
 	},
 }
 
-const lastEventOfRoute = "(SELECT max(last) FROM gateway_last_events WHERE route = r.number)"
+const lastEventOfRoute = "(SELECT last FROM gateway_last_events WHERE route = r.number ORDER BY last DESC LIMIT 1)"
 
 // eventRow is the events of one call of appendEvents.
 type eventRow struct {
@@ -76,7 +76,7 @@ func (t *session) saveEvents() {
 			marks = encodeRow(marksFormat, &one.marks)
 		}
 		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END, $9
-			FROM (SELECT max(last) AS last FROM gateway_last_events WHERE route = $8) AS own`,
+			FROM (SELECT last FROM gateway_last_events WHERE route = $8 ORDER BY last DESC LIMIT 1) AS own`,
 			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks)
 	}
 	t.events = nil

@@ -79,11 +79,10 @@ func (t *session) allHooks() (all []*hook, _ error) {
 }
 
 func (t *session) saveHooks(changed []*hook) {
-	var old []int64
 	var named, rows []row
 	for _, h := range changed {
 		if h.Version != 0 {
-			old = append(old, h.id(), h.Version)
+			t.exec("DELETE FROM gateway_feeds WHERE id = $1 AND version = $2", h.id(), h.Version)
 		}
 		if h.isForgotten {
 			t.exec("DELETE FROM gateway_webhooks WHERE id = $1", h.id())
@@ -95,7 +94,6 @@ func (t *session) saveHooks(changed []*hook) {
 		body, _ := json.Marshal(h) // A hook always encodes.
 		rows = append(rows, row{[]int64{h.id(), h.Version}, body})
 	}
-	t.execGiven("DELETE FROM gateway_feeds WHERE (id, version) IN (SELECT * FROM given)", []string{"id", "version"}, old)
 	t.insert("gateway_webhooks", named, "")
 	t.insert("gateway_feeds", rows, "")
 }

@@ -16,11 +16,11 @@ import (
 )
 
 // PostgreSQL's settings last for one transaction, since a pooler may give the next one another connection. Every query has an
-// index, and a plan that was cached while a table was small must use it too.
+// index, and a plan that was cached while a table was small must use it too. Such a plan would also read all dead rows for
+// a join or for max(), so the frequent queries have neither.
 const (
 	configure = `SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
-		set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true),
-		set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
+		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
 
 	// Every write shares the lock 0, only so that evictFrozen can find it.
 	beginWrite = configure + `, set_config('lock_timeout', '250ms', true), set_config('synchronous_commit', 'off', true),

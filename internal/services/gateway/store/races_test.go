@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
@@ -116,4 +118,30 @@ func TestAQueueIsReadFromItsFirstPayment(t *testing.T) {
 		f.is(f.term.Carried(f.Context(), b.Number, []int64{5}), nil)
 		f.equal([]int64{first(), f.queue(Deposits)[0]}, []int64{0, 5})
 	})
+}
+
+func TestNoTransactionReadsTheDeadRowsThatABackupKeeps(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	watcher := ok(pgx.Connect(t.Context(), f.location))
+	defer watcher.Close(t.Context())
+	backup := ok(pgx.Connect(t.Context(), f.location))
+	defer backup.Close(t.Context())
+	ok(backup.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
+	feed := ok(f.LeaseFeed(t.Context(), "books", "replica", time.Minute))
+	const rounds = 40
+	for n := range rounds {
+		f.deposits(n*pageSize, (n+1)*pageSize-1)
+		b := f.seal(Deposits, pageSize)
+		f.record(b, payments.Sent, b.Members)
+		f.is(feed.Renew(t.Context()), nil)
+	}
+	f.Close() // Its sessions then report what they have read.
+	f.eventually(func() error {
+		return watcher.QueryRow(t.Context(), "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' HAVING count(*) = 2").Scan(new(int))
+	})
+	var slow []string
+	f.is(watcher.QueryRow(t.Context(), `SELECT array_agg(indexrelname::text) FILTER (WHERE idx_tup_read > 4 * idx_scan) FROM pg_stat_user_indexes
+		WHERE idx_scan >= $1 AND relname <> 'gateway_payments' HAVING count(*) > 5`, rounds).Scan(&slow), nil)
+	f.equal(slow, []string(nil))
 }

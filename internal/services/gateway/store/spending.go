@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -125,24 +126,22 @@ func (t *session) queueSpending(day int64, all allowances) {
 
 // saveSpending adds to the rows as they are by then. The commit fails as a race if that would pass a limit, since no sum may be NULL.
 func (t *session) saveSpending(day int64, all allowances) {
-	var first, later []int64
-	for _, spender := range slices.Sorted(maps.Keys(all)) { // All replicas lock the rows in one order.
-		switch a := all[spender]; {
-		case a.added == sums{}:
-		case a.version == 0:
-			first = slices.Concat(first, []int64{day, spender, 0, 0, 0, 0, day, spender, 1}, a.added[:])
-		default:
-			later = append(append(append(later, day, spender, a.version), a.added[:]...), a.ceiling[:]...)
+	spenders := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(spender int64) bool { return all[spender].added == sums{} })
+	var first []int64
+	for _, spender := range spenders {
+		if a := all[spender]; a.version == 0 {
+			first = append(append(first, day, spender, 0, 0, 0, 0, day, spender, 1), a.added[:]...)
 		}
 	}
-	columns := []string{"day", "spender", "version", "amount", "gas", "refusals"}
-	t.execGiven("INSERT INTO gateway_spending SELECT * FROM given", columns, first)
-	text := "UPDATE gateway_spending AS s SET version = s.version + 1"
-	for _, sum := range columns[3:] {
-		text += fmt.Sprintf(", %s = CASE WHEN s.%[1]s <= given.most_%[1]s THEN least(s.%[1]s + given.%[1]s, %d) END", sum, mostSum)
+	t.execGiven("INSERT INTO gateway_spending SELECT * FROM given", []string{"day", "spender", "version", "amount", "gas", "refusals"}, first)
+	for _, spender := range spenders {
+		if a := all[spender]; a.version != 0 {
+			t.exec(`UPDATE gateway_spending SET version = version + 1, amount = CASE WHEN amount <= $7 THEN least(amount + $4, $10) END,
+				gas = CASE WHEN gas <= $8 THEN least(gas + $5, $10) END, refusals = CASE WHEN refusals <= $9 THEN refusals + $6 END
+				WHERE day = $1 AND spender = $2 AND version >= $3`,
+				day, spender, a.version, a.added[0], a.added[1], a.added[2], a.ceiling[0], a.ceiling[1], a.ceiling[2], int64(mostSum))
+		}
 	}
-	t.execGiven(text+" FROM given WHERE s.day = given.day AND s.spender = given.spender AND s.version >= given.version",
-		append(columns, "most_amount", "most_gas", "most_refusals"), later)
 }
 
 // SpentToday returns what counts against the daily limits of an account's API key.
@@ -162,13 +161,19 @@ func dayOf(microseconds int64) int64 { return microseconds / (24 * time.Hour).Mi
 // pruneSpending keeps the last few days, since a clock that was wrong may come back to one.
 func (t *session) pruneSpending(int64) (bool, error) {
 	const keptDays, atOnce = 7, 1_024
-	var keys []int64
+	before := dayOf(t.earliest()) - keptDays
+	var day int64
+	var spenders []int64
 	err := t.each(func(rows scanner) error {
-		var key [3]int64
-		err := rows.Scan(&key[0], &key[1], &key[2])
-		keys = append(keys, key[:]...)
+		var own, spender int64
+		err := rows.Scan(&own, &spender)
+		if day = cmp.Or(day, own); own == day {
+			spenders = append(spenders, spender)
+		}
 		return err
-	}, "SELECT day, spender, version FROM gateway_spending WHERE day < $1 LIMIT $2", dayOf(t.earliest())-keptDays, atOnce)
-	t.execGiven("DELETE FROM gateway_spending WHERE (day, spender, version) IN (SELECT * FROM given)", []string{"day", "spender", "version"}, keys)
-	return len(keys) > 0, err
+	}, "SELECT day, spender FROM gateway_spending WHERE day < $1 ORDER BY day LIMIT $2", before, atOnce)
+	if len(spenders) > 0 {
+		t.exec("DELETE FROM gateway_spending WHERE spender = ANY($1) AND day = $2", spenders, day)
+	}
+	return len(spenders) > 0, err
 }

@@ -101,8 +101,8 @@ func (t *session) queueState() {
 	t.queue(func(row scanner) error {
 		return row.Scan(&t.version, &t.stateBody, &t.now, &t.oldestRunning, &t.lastEvent, &t.receipt.version, &t.receipt.fence)
 	}, "SELECT version, body, "+t.store.clock()+", "+oldestRunning+`,
-		coalesce((SELECT max(last) FROM gateway_last_events WHERE route = $1), 0),
-		coalesce((SELECT max(version) FROM gateway_receipts WHERE process = $2), 0),
+		coalesce((SELECT last FROM gateway_last_events WHERE route = $1 ORDER BY last DESC LIMIT 1), 0),
+		coalesce((SELECT version FROM gateway_receipts WHERE process = $2 ORDER BY version DESC LIMIT 1), 0),
 		coalesce((SELECT fence FROM gateway_receipts WHERE process = $2 ORDER BY version DESC LIMIT 1), 0)
 		FROM gateway_state ORDER BY version DESC LIMIT 1`, t.store.number, t.store.process)
 }

@@ -102,7 +102,7 @@ func (t *session) queue(scan func(scanner) error, text string, args ...any) {
 	t.transaction.queue(scan, t.store.rename(text), args...)
 }
 
-// queueGiven queues a statement that reads the table given, unless that would be empty.
+// queueGiven queues a statement that reads the table given, unless that would be empty. It must not join that to another table.
 func (t *session) queueGiven(scan func(scanner) error, text string, columns []string, values []int64) {
 	if len(values) > 0 {
 		with, args := t.given(columns, values)
