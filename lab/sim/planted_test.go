@@ -107,26 +107,6 @@ var bugs = []plantedBug{
 		"return r.hasRoomInFlight(len(r.pending), costOf(r.pending))\n", "return r.hasRoomInFlight(len(r.pending), costOf(r.pending)) && (!r.status.HasSlot() || r.head.Number%2 == 0)\n", "late",
 	},
 	{
-		"giving a parcel back before its hour is over", "internal/services/coordinator/onward/plan.go",
-		"return head.Time > p.ForwardBy }", "return head.Time+3590 > p.ForwardBy }", "stalled|late",
-	},
-	{
-		"forwarding without the second Vault's fee", "internal/services/coordinator/onward/round.go",
-		"t.input, t.gas, t.fee)", "t.input, t.gas, nil)", "bad batch|stalled|late",
-	},
-	{
-		"offering what a Vault has passed over in every block", "internal/services/coordinator/onward/plan.go",
-		"return p.passedOver.spare(p.waiting, now)", "return p.waiting", "bad batch|runaway",
-	},
-	{
-		"following the Forwarder by its new logs alone", "internal/services/coordinator/onward/shelf.go",
-		"	s.unexplained = rest\n", "", "stalled|late",
-	},
-	{
-		"letting one refused refund address hold up its parcel", "internal/services/coordinator/onward/trial.go",
-		"first.refuse(t.unpayable, now)", "first.refuse(t.back, now)", "stalled",
-	},
-	{
 		"a monitor that does not wait for its node", "internal/services/monitor/judge/claim.go",
 		"timestamp.After(c.MadeBy.Add(skew))", "true", "false alarm",
 	},
@@ -142,6 +122,28 @@ var bugs = []plantedBug{
 
 // stagedBugs need a state that few seeds reach, so the oracle must find them in the test that stages it.
 var stagedBugs = map[string][]plantedBug{
+	"TestSampleOfSeveralRoutes": {
+		{
+			"giving a parcel back before its hour is over", "internal/services/coordinator/onward/plan.go",
+			"return head.Time > p.ForwardBy }", "return head.Time+3590 > p.ForwardBy }", "stalled|late",
+		},
+		{
+			"forwarding without the second Vault's fee", "internal/services/coordinator/onward/round.go",
+			"t.input, t.gas, t.fee)", "t.input, t.gas, nil)", "bad batch|stalled|late",
+		},
+		{
+			"offering what a Vault has passed over in every block", "internal/services/coordinator/onward/plan.go",
+			"return p.passedOver.spare(p.waiting, now)", "return p.waiting", "bad batch|runaway",
+		},
+		{
+			"following the Forwarder by its new logs alone", "internal/services/coordinator/onward/shelf.go",
+			"	s.unexplained = rest\n", "", "stalled|late",
+		},
+		{
+			"letting one refused refund address hold up its parcel", "internal/services/coordinator/onward/trial.go",
+			"first.refuse(t.unpayable, now)", "first.refuse(t.back, now)", "stalled",
+		},
+	},
 	"TestAGapInTheNoncesIsClosedBeforeMoreIsSent": {
 		{
 			"skipping a nonce in a group", "internal/chain/txmgr/group.go",

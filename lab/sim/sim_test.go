@@ -38,9 +38,6 @@ var wanted = []string{
 	"node's tag behind", "tag stalls", "delivered while no two signers' tags agreed", "reorg beyond the confirmations, above the tag",
 	// Faults that outlast the demand for delivery.
 	"base fee stays high", "tips stay high", "two signers' nodes stay bad", "a coordinator's node stays bad", "turned to another node",
-	// Several routes.
-	"fast deposit minted", "fast deposit refunded", "onward deposit minted", "onward deposit refunded", "forwarded", "given back",
-	"second Vault passed a transfer over", "second Vault's fee paid", "story: broken route", "story: steady routes",
 	// The admin, and attackers.
 	"attacker asked for a part",
 	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: ShortDeliveryTooSoon", "turn reserved",
@@ -48,8 +45,20 @@ var wanted = []string{
 }
 
 func TestSample(t *testing.T) {
+	search(t, wanted, [2]uint64{sim.FirstTagSeed, min(*sample/6, 40)}, [2]uint64{1, *sample})
+}
+
+func TestSampleOfSeveralRoutes(t *testing.T) {
+	search(t, []string{
+		"fast deposit minted", "fast deposit refunded", "onward deposit minted", "onward deposit refunded", "forwarded", "given back",
+		"second Vault passed a transfer over", "second Vault's fee paid", "story: broken route", "story: steady routes",
+	}, [2]uint64{sim.FirstRoutesSeed, *sample / 12})
+}
+
+// search plays ranges of seeds, each given as its first and its size.
+func search(t *testing.T, wanted []string, ranges ...[2]uint64) {
 	reached := sim.Coverage{}
-	for _, seeds := range [][2]uint64{{sim.FirstRoutesSeed, min(*sample/12, 24)}, {sim.FirstTagSeed, min(*sample/6, 40)}, {1, *sample}} {
+	for _, seeds := range ranges {
 		for result := range sim.Search(t.Context(), seeds[0], seeds[1], runtime.GOMAXPROCS(0)) {
 			if result.Violation != nil {
 				t.Fatalf("seed %d: %v", result.Seed, result.Violation)
