@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"testing"
+
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+// It follows "Fast deposits" and "Several ledgers" in docs/client.md.
+func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations, s.Fillers = []uint64{8, 8, 8}, scenario.Fillers{Count: 1, Inventory: 1_000}
+	s.Destinations = []scenario.Destination{{Name: "cedar", ChainSettings: s.Brindle}}
+	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	friend := w.stranger().Address().Hex()
+
+	w.trestle("deposit", "100", "--fast", "--to", "cedar:"+friend, "--ref", "rent", "--spendable").Expect(0, "on cedar", "keeps 0.05", "cedar/deposits/")
+	w.trestle("balance", friend).Expect(0, "Cedar     99.95 ")
+	w.trestle("deposit", "100", "--fast", "--route", "cedar", "--quote").Expect(0, "the recipient gets 99.95", "paid 1 of the last 1")
+	w.trestle("deposit", "100", "--to", friend, "--ref", "rent").Expect(2, "on the route cedar")
+	w.trestle("references", "deposit", "--ref", "rent").Expect(0, "on the route cedar")
+	w.trestle("deposit", "100", "--to", "elm").Expect(64, "the routes are brindle, cedar")
+
+	w.trestle("deposit", "20", "--to", "cedar", "--wait").Expect(0)
+	w.trestle("burn", "7", "--route", "cedar", "--to", "brindle:"+friend, "--wait").Expect(0, "arrived")
+	w.trestle("balance", friend, "--route", "brindle").Expect(0, "Brindle   7 ")
+
+	defer w.net.Process(w.net.On(1).Validators(protocol.Brindle)[0].Name).Freeze()()
+	w.trestle("deposit", "5", "--ref", "while cedar is down").Expect(0)
+	w.trestle("burn", "5", "--ref", "while cedar is down").Expect(2, "cannot tell", "--this-route-only")
+	w.trestle("balance", friend).Expect(0, "Brindle   7 ", "Cedar     unknown")
+}
