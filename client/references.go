@@ -46,7 +46,8 @@ const MaxCancel = sending.MaxCancel
 // Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
-// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been and will not be made.
+// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
+// and will not be made on this one.
 func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Direction, unwanted ...Reference) (Uses, error) {
 	return c.engine.Cancel(ctx, key, direction, unwanted...)
 }

@@ -370,8 +370,14 @@ type Ran = reading.Ran
 //		Numbered transfer.Numbered `json:"numbered,omitzero"`
 //	}
 //
+//	// IsNumbered reports whether it is a number, and not a text.
+//	func (r Reference) IsNumbered() bool
+//
 //	// Ref is the reference as the ledger shows it. For a text, that is its Keccak-256 hash.
 //	func (r Reference) Ref() common.Hash
+//
+//	// Validate refuses a reference that could name no payment.
+//	func (r Reference) Validate() (err error)
 type Reference = reading.Reference
 
 // Result is what became of one order of SubmitBatch. Its fields are what Submit would return.

@@ -8,6 +8,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+// ShareOf returns what a claim pays at a ratio.
 func ShareOf(ratio bridge.Ratio, claim protocol.Amount) protocol.Amount {
 	return protocol.Amount(ratio.Of(BigOf(uint64(claim))).Uint64())
 }
@@ -28,4 +29,5 @@ func AmountOf(word []byte) protocol.Amount {
 	return math.MaxUint64
 }
 
+// BigOf converts a number for the bindings.
 func BigOf(n uint64) *big.Int { return new(big.Int).SetUint64(n) }

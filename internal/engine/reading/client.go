@@ -18,6 +18,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
+// PollEvery is the pause between two looks for a new block.
 const PollEvery = 200 * time.Millisecond
 
 // The defaults of a NodeConfig.
@@ -99,14 +100,17 @@ func (c *Reader) Close() {
 	c.shared.watchers.Wait()
 }
 
+// Source returns the ledger whose outbox a direction reads.
 func (c *Reader) Source(direction protocol.Direction) *Ledger {
 	return c.Ledgers[direction.Source()]
 }
 
+// Destination returns the ledger whose inbox a direction feeds.
 func (c *Reader) Destination(direction protocol.Direction) *Ledger {
 	return c.Source(direction.Reverse())
 }
 
+// CheckDirection refuses a direction that is neither of the two.
 func CheckDirection(direction protocol.Direction) error {
 	if direction != protocol.Deposits && direction != protocol.Payouts {
 		return Refuse("the direction is %q, and must be %s or %s", direction, protocol.Deposits, protocol.Payouts)

@@ -98,6 +98,7 @@ func (e *UsedError) Is(target error) bool {
 	})
 }
 
+// ErrNotFinal comes with a *UsedError whose uses a reorg can still undo.
 var ErrNotFinal = errors.New("which is not final yet")
 
 // Refusal is ErrRefused with its reason.
@@ -107,6 +108,7 @@ func (r Refusal) Error() string { return fmt.Sprintf("%s: %s", ErrRefused, r.Rea
 
 func (r Refusal) Unwrap() []error { return []error{ErrRefused, r.Reason} }
 
+// Refuse returns ErrRefused with a reason.
 func Refuse(format string, args ...any) error { return Refusal{fmt.Errorf(format, args...)} }
 
 // ReasonOf returns an error without its claim that nothing was sent.

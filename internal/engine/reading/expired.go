@@ -217,6 +217,7 @@ func (v *View) readUses(ctx context.Context, owners []common.Address, first, las
 	return found, steps, err
 }
 
+// WindowsOf reads some accounts' windows.
 func (v *View) WindowsOf(ctx context.Context, owners []common.Address) (map[common.Address]bindings.IMintWindow, error) {
 	questions := make([]bridge.Question, len(owners))
 	for i, owner := range owners {
@@ -230,6 +231,7 @@ func (v *View) WindowsOf(ctx context.Context, owners []common.Address) (map[comm
 	return windows, v.Named(err)
 }
 
+// AboutWindow asks for an account's window.
 func (v *View) AboutWindow(owner common.Address) bridge.Question {
 	return bridge.Question{To: v.Custodian, Input: bridge.Mint.PackWindowOf(owner), Size: 3 * common.HashLength}
 }

@@ -50,6 +50,7 @@ func (l *Ledger) Spender(state LedgerState) (none common.Address) {
 	return none
 }
 
+// FundsOf reads an account's funds once.
 func (v *View) FundsOf(ctx context.Context, owner common.Address) (Funds, error) {
 	return v.funds.Get(ctx, owner, func() (Funds, error) {
 		found, err := v.ReadFunds(ctx, []common.Address{owner})
@@ -57,6 +58,7 @@ func (v *View) FundsOf(ctx context.Context, owner common.Address) (Funds, error)
 	})
 }
 
+// ReadFunds reads many accounts' funds, and does not keep them.
 func (v *View) ReadFunds(ctx context.Context, owners []common.Address) (map[common.Address]Funds, error) {
 	found := make(map[common.Address]Funds, len(owners))
 	return found, v.Named(v.inquire(ctx, v.Head.Hash, v.aboutFunds(owners, func(owner common.Address, f Funds) { found[owner] = f })))
@@ -106,6 +108,7 @@ func (l *Ledger) AboutHolder(owner common.Address, spenders []common.Address) []
 	return questions
 }
 
+// HolderOf decodes the answers to AboutHolder.
 func (l *Ledger) HolderOf(answers [][]byte, spenders []common.Address) Funds {
 	f := Funds{Balance: AmountOf(answers[0]), Allowed: map[common.Address]protocol.Amount{}}
 	for i, spender := range spenders {

@@ -123,7 +123,7 @@ func (c *Reader) NewestBlockTime(ctx context.Context, side protocol.Side) (time.
 	return time.Unix(int64(at.Head.Time), 0), nil
 }
 
-// LookCurrent is look, but fails if the nodes are behind. Its callers share what they read at one block.
+// LookCurrent is Look, but fails if the nodes are behind. Its callers share what they read at one block.
 func (l *Ledger) LookCurrent(ctx context.Context) (*View, error) {
 	at, err := l.Look(ctx)
 	if err != nil {
@@ -138,6 +138,7 @@ func (l *Ledger) LookCurrent(ctx context.Context) (*View, error) {
 	return at, nil
 }
 
+// LastLink reads the end of a sender's chain once.
 func (v *View) LastLink(ctx context.Context, sender common.Address) (ChainEnd, error) {
 	return v.links.Get(ctx, sender, func() (ChainEnd, error) {
 		state, err := v.State(ctx)
@@ -192,6 +193,7 @@ func (v *View) LinksBack(ctx context.Context, sender common.Address, end ChainEn
 	}
 }
 
+// LinkedFilter selects a sender's Linked events.
 func LinkedFilter(state LedgerState, sender common.Address) ethereum.FilterQuery {
 	return Filter([]common.Address{state.Contracts.References}, linkedTopic, AddressTopic(sender))
 }
@@ -262,6 +264,7 @@ func (v *View) tagged(logs []types.Log, tags []TaggedPayment) (payments []Tagged
 	return payments, nil
 }
 
+// ParseLinked decodes a Linked event. Its payments have only their tags.
 func ParseLinked(log *types.Log) (link LoggedLink, tags []TaggedPayment, _ error) {
 	event, err := bridge.References.UnpackLinkedEvent(log)
 	if err != nil {

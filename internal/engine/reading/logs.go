@@ -20,8 +20,10 @@ const (
 	maxSpan    = 128_000
 )
 
+// ErrNoLog means that the nodes do not show a log which the contracts' state proves.
 var ErrNoLog = version1.ErrNoLog
 
+// AddressTopic returns an address as an event indexes it.
 func AddressTopic(address common.Address) common.Hash { return common.BytesToHash(address[:]) }
 
 // Filter selects some contracts' logs by their topics. A zero topic matches any.
@@ -35,6 +37,7 @@ func Filter(contracts []common.Address, topics ...common.Hash) ethereum.FilterQu
 	return query
 }
 
+// Between limits a query to some blocks.
 func Between(query ethereum.FilterQuery, from, to uint64) ethereum.FilterQuery {
 	query.FromBlock, query.ToBlock = BigOf(from), BigOf(to)
 	return query
@@ -48,6 +51,7 @@ type rangeReader struct {
 	ranges       int    // how many to read together
 }
 
+// NewRangeReader returns a reader that starts with ranges which nearly every provider allows.
 func NewRangeReader(node ethrpc.Client, query ethereum.FilterQuery) *rangeReader {
 	return &rangeReader{node: node, query: query, span: CommonSpan, widest: maxSpan, ranges: 1}
 }
@@ -97,6 +101,7 @@ type LaterLogs struct {
 	logs             []types.Log
 }
 
+// LogsFrom reads nothing until ReadUntil is called.
 func (v *View) LogsFrom(query ethereum.FilterQuery, first uint64) *LaterLogs {
 	return &LaterLogs{reader: NewRangeReader(v.RPC, query), First: first, next: first, end: v.Head.Number + 1}
 }

@@ -42,10 +42,12 @@ type Claim struct {
 	batches    common.Hash // what a call must name to use it
 }
 
+// ClaimOf returns a claim of which nothing is known yet.
 func ClaimOf(owner common.Address, reference Reference) Claim {
 	return Claim{OwnRef: OwnRef{owner, reference.Ref()}, Use: Use{Reference: reference}}
 }
 
+// ClaimsOf is ClaimOf for several references.
 func ClaimsOf(owner common.Address, references []Reference) []Claim {
 	claims := make([]Claim, len(references))
 	for i, reference := range references {
@@ -202,6 +204,7 @@ func (v *View) LookUpTexts(ctx context.Context, texts map[int]Claim) (asked []Cl
 	return v.LookUp(ctx, asked)
 }
 
+// Finding is a claim that has been looked up, or why it could not be.
 type Finding struct {
 	Claim
 	Err      error

@@ -34,6 +34,7 @@ func (c *Reader) Saw(blocks transfer.MinBlock) {
 	c.seen = c.seen.Max(blocks)
 }
 
+// MinBlock returns the blocks that every answer must include.
 func (c *Reader) MinBlock() transfer.MinBlock {
 	c.seeing.Lock()
 	defer c.seeing.Unlock()

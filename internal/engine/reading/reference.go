@@ -31,6 +31,7 @@ func Number(series string, number uint64) Reference {
 	return Reference{Numbered: transfer.Numbered{Series: series, Number: number}}
 }
 
+// IsNumbered reports whether it is a number, and not a text.
 func (r Reference) IsNumbered() bool { return r.Numbered != transfer.Numbered{} }
 
 // Ref is the reference as the ledger shows it. For a text, that is its Keccak-256 hash.
@@ -49,6 +50,7 @@ func (r Reference) String() string {
 	return fmt.Sprintf("the reference %q", r.Text)
 }
 
+// Validate refuses a reference that could name no payment.
 func (r Reference) Validate() (err error) {
 	switch {
 	case r.IsNumbered() && r.Text != "":
@@ -161,6 +163,7 @@ func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from 
 	})
 }
 
+// ValidateReferences refuses references that could name no payment.
 func ValidateReferences(direction protocol.Direction, references []Reference) error {
 	for _, reference := range references {
 		if err := reference.Validate(); err != nil {
@@ -170,6 +173,7 @@ func ValidateReferences(direction protocol.Direction, references []Reference) er
 	return CheckDirection(direction)
 }
 
+// CheckClean refuses a text that is neither clean nor used.
 func CheckClean(found []Claim) error {
 	for _, one := range found {
 		if err := transfer.CheckReference(one.Text); err != nil && one.State == Unused {
@@ -196,6 +200,7 @@ func (v *View) windowOf(ctx context.Context, at common.Hash, owner common.Addres
 // WindowSize is how many numbers a window holds.
 const WindowSize = 64
 
+// UsesOf returns what callers see of some claims.
 func UsesOf(found []Claim) []Use {
 	uses := make([]Use, len(found))
 	for i, one := range found {
@@ -204,6 +209,7 @@ func UsesOf(found []Claim) []Use {
 	return uses
 }
 
+// AreFinal reports whether no reorg is expected to change any of some claims.
 func AreFinal(found []Claim) bool {
 	return !slices.ContainsFunc(found, func(one Claim) bool { return !one.Final })
 }

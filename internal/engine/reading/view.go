@@ -16,7 +16,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// View is one ledger as of one block. Its Bridge and nodes hide the endpoint's, so all that is read through it is true of
+// View is one ledger as of one block. Its Bridge and nodes hide the Ledger's, so all that is read through it is true of
 // that block.
 type View struct {
 	*Ledger
@@ -76,7 +76,7 @@ func (l *Ledger) Look(ctx context.Context) (*View, error) {
 	return l.At(head), nil
 }
 
-// LookAnyway is look, but where most nodes give no block it takes the word of those that are left. The view is then behind.
+// LookAnyway is Look, but where most nodes give no block it takes the word of those that are left. The view is then behind.
 func (l *Ledger) LookAnyway(ctx context.Context) (*View, error) {
 	v, doubt := l.Look(ctx)
 	if doubt == nil {
@@ -195,6 +195,7 @@ func (v *View) Amount(ctx context.Context, contract common.Address, input []byte
 // Views holds a view of each ledger, by side.
 type Views [len(protocol.Sides)]*View
 
+// Behind returns why either view is good only for what is final, or nil.
 func (both Views) Behind() error {
 	return cmp.Or(both[protocol.Ashgrove].Behind, both[protocol.Brindle].Behind)
 }
@@ -209,6 +210,7 @@ func (both Views) Hearsay() error {
 	return nil
 }
 
+// AsOf names the views' blocks.
 func (both Views) AsOf() transfer.AsOf {
 	block := func(v *View) transfer.Block {
 		return transfer.Block{Number: v.Head.Number, Hash: v.Head.Hash, Time: v.Head.Time}
@@ -224,4 +226,5 @@ func (both Views) Together(ctx context.Context, tasks ...ethrpc.Task) error {
 	return cmp.Or(failures...)
 }
 
+// HasReason reports whether the nodes could not tell, for that reason.
 func HasReason(err error, reason ethrpc.Reason) bool { return ethrpc.ReasonOf(err) == reason }

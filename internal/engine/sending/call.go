@@ -154,8 +154,8 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 }
 
 func (a *attempts) note(tx *types.Transaction) error {
-	if a.step.isApproval || a.step.isEmpty {
-		a.isApproved = a.isApproved || a.step.isApproval
+	if a.step.isApproval {
+		a.isApproved = true
 		return nil
 	}
 	if a.step.isSponsored {
@@ -166,7 +166,9 @@ func (a *attempts) note(tx *types.Transaction) error {
 	if a.step.signed != nil {
 		a.step.signed(tx.Nonce())
 	}
-	a.hashes = append(a.hashes, tx.Hash())
+	if !a.step.isEmpty {
+		a.hashes = append(a.hashes, tx.Hash())
+	}
 	return nil
 }
 

@@ -18,7 +18,8 @@ const MaxCancel = 150
 // Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
-// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been and will not be made.
+// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
+// and will not be made on this one.
 func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol.Direction, unwanted ...reading.Reference) (reading.Uses, error) {
 	if len(unwanted) == 0 || len(unwanted) > MaxCancel {
 		return reading.Uses{}, reading.Refuse("one call cancels 1 to %d references, not %d", MaxCancel, len(unwanted))
@@ -29,6 +30,9 @@ func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol
 	found, both, err := c.cancelOn(ctx, key, direction, unwanted)
 	if err != nil {
 		return reading.Uses{}, err
+	}
+	if err := c.AddElsewhere(ctx, both[direction.Source()], found); err != nil {
+		return reading.Uses{}, fmt.Errorf("%w: the route %s can no longer pay the references, but %w", reading.ErrUnconfirmed, c.Route.Name, err)
 	}
 	if direction != protocol.Deposits || !slices.ContainsFunc(found, reading.Claim.IsCancelledText) {
 		return reading.Uses{Uses: reading.UsesOf(found), AsOf: both.AsOf()}, nil

@@ -48,12 +48,20 @@ type conditions struct {
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
 func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment) error {
 	from, orders := p.from, p.orders
-	found, err := c.conditionsAt(ctx, source, []common.Address{from}, orders)
+	var found *conditions
+	var elsewhere error
+	err := source.RPC.Parallel(ctx, func(ctx context.Context) (err error) {
+		found, err = c.conditionsAt(ctx, source, []common.Address{from}, orders)
+		return err
+	}, func(ctx context.Context) error {
+		elsewhere = c.checkNotPaidElsewhere(ctx, source, p)
+		return nil
+	})
 	if err == nil && found.isGateway {
 		err = checkNotPaidInstantly(ctx, found.Destination, from, orders)
 	}
 	if err == nil {
-		err = cmp.Or(c.checkNotPaidElsewhere(ctx, source, p), checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...))
+		err = cmp.Or(elsewhere, checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...))
 	}
 	if err == nil && !p.isSigned {
 		err = c.checkLastLedger(ctx, found.Destination, orders)

@@ -96,13 +96,17 @@ func (c *Client) stepBehindEarlier(ctx context.Context, at *reading.View, key re
 	}
 	payer, leave := c.sharedPayer(at.Ledger, key)
 	defer leave()
-	earlier, err := payer.firstNonce.Get(ctx, struct{}{}, func() (uint64, error) { return payer.PendingNonce(ctx, key.Address()) })
-	if err != nil {
-		return next, err
-	}
-	included, err := at.RPC.Nonce(ctx, key.Address(), at.Head.Hash)
-	if err == nil && included < earlier {
-		next = step{Call: Call{To: key.Address()}, isEmpty: true}
+	var earlier, included uint64
+	err := at.RPC.Parallel(ctx, func(ctx context.Context) (err error) {
+		earlier, err = payer.firstNonce.Get(ctx, struct{}{}, func() (uint64, error) { return payer.PendingNonce(ctx, key.Address()) })
+		return err
+	}, func(ctx context.Context) (err error) {
+		included, err = at.RPC.Nonce(ctx, key.Address(), at.Head.Hash)
+		return err
+	})
+	// SECURITY: one is enough. A node that names a huge nonce could otherwise have the key spend all its coin on them.
+	if err == nil && included < earlier && (p.afterEmpty == 0 || included < p.afterEmpty) {
+		next = step{Call: Call{To: key.Address()}, isEmpty: true, signed: func(nonce uint64) { p.afterEmpty = nonce + 1 }}
 	}
 	return next, err
 }

@@ -147,7 +147,8 @@ func TestARowIsPaidOnceAcrossPayersAndSpeeds(t *testing.T) {
 
 			payer, both := RowPayer{alice.Address(), sent.MinBlock[paid.Direction.Source()]}, []Order{fresh, plain}
 			_, err := r.SendBatch(r.ctx, sponsor, both)
-			if blamed, _ := errors.AsType[*OrderError](err); !errors.Is(err, reading.ErrRefused) || blamed.Index != 1 || *blamed.Err.(*RowPaidError) != (RowPaidError{payer}) {
+			blamed, _ := errors.AsType[*OrderError](err)
+			if other, _ := errors.AsType[*RowPaidError](err); !errors.Is(err, reading.ErrRefused) || blamed.Index != 1 || other.RowPayer != payer {
 				r.Errorf("another payer's batch gave %v", err)
 			}
 			if review := must.Get(r.Review(r.ctx, sponsor.Address(), both)); !slices.Equal(review.RowPayers, []RowPayer{{}, payer}) || review.Verdicts[1].Obstacle != RowPaid {

@@ -129,6 +129,10 @@ func TestATextPaysOnOneRoute(t *testing.T) {
 			order.Reference = "moved"
 			must.Get(r.Cancel(r.ctx, alice, order.Direction, ReferenceOf(order)))
 			must.Get(cedar.Send(r.ctx, alice, order))
+			_, err := r.send(order)
+			if r.expectRefusal(err, "on the route cedar"); must.Get(r.Cancel(r.ctx, alice, order.Direction, ReferenceOf(order))).Uses[0].State != reading.Paid {
+				r.Error("a text that cedar has paid passes for cancelled")
+			}
 		}
 	})
 }

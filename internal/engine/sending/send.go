@@ -104,8 +104,9 @@ type payment struct {
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
 	// isSigned means that its sender has signed it already, and so has decided that it is no lost transfer.
-	isSigned bool
-	found    []reading.Claim // for each order, at the last look
+	isSigned   bool
+	afterEmpty uint64          // the nonce after that of its empty transaction, if it has sent one
+	found      []reading.Claim // for each order, at the last look
 }
 
 // isUsed reports whether any of the references has been used.
@@ -225,8 +226,11 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, our
 		return Sent{}, fmt.Errorf("only one node says that the reference has been paid or cancelled: %w", at.Behind)
 	}
 	err := c.Settle(ctx, at, used)
+	if err == nil && len(c.sharedTexts(p)) > 0 { // A cancelled text must not pass for one that was never paid.
+		err = c.AddElsewhere(ctx, at, used)
+	}
 	for i, one := range used {
-		used[i].Conflict = one.Conflict || one.Payment != nil && one.Payment.Instant
+		used[i].Conflict = one.Conflict || one.Payment != nil && (one.Payment.Instant || one.Payment.Route != "")
 	}
 	switch cause := (&reading.UsedError{Uses: reading.UsesOf(used)}); {
 	case err != nil:
