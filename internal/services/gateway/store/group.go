@@ -42,11 +42,12 @@ func (s *Store) acceptGroups(ctx context.Context) {
 				failure = s.catchUp(ctx)
 			}
 			next, group := time.Now().Add(groupEvery), s.gather(first)
+			isFull := len(candidatesOf(group)) >= fullGroup
 			s.running.Go(func() {
 				defer func() { <-open }()
 				s.acceptGroup(ctx, group, failure)
 			})
-			if len(candidatesOf(group)) < fullGroup {
+			if !isFull {
 				service.Sleep(ctx, time.Until(next))
 			}
 		case <-ctx.Done():
