@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/books"
@@ -402,6 +403,61 @@ func TestAnOnwardTransferOutlastsTroubleWithTheForwarderOrTheSecondRoute(t *test
 	})
 }
 
+// track returns a check of what a gateway would know of alice's payment, which it looks up only when its watch says that it has moved.
+func (n *twoRoutes) track(source protocol.Side, payment following.Tracked) func(want string) {
+	tracker, known := n.client.NewTracker(), ""
+	payments, watch := []following.Tracked{payment}, (*following.Watch)(nil)
+	return func(want string) {
+		n.t.Helper()
+		for _, side := range protocol.Sides {
+			must.NoError(n.t, tracker.Advance(n.t.Context(), side))
+		}
+		if watch == nil || tracker.Due(watch, time.Time{}) == following.Moved {
+			watch = must.Get(tracker.Track(n.t.Context(), source, transfer.MinBlock{}, payments, watch, func(_ int, t *transfer.Transfer) {
+				payments[0].ID, payments[0].Block = t.ID, t.Source.Block
+				_, credit := t.Credit()
+				known = fmt.Sprint(t.Stage, " ", t.Spendable(), " ", credit != nil && credit.Confirmations.Reached(), " ", t.Final())
+			}))
+		}
+		if known != want {
+			n.t.Fatalf("the stage, and whether it is spendable, credited for good and final, are %q, and should be %q", known, want)
+		}
+	}
+}
+
+func TestATrackerNoticesFillsAndSecondLegs(t *testing.T) {
+	eachNetwork(t, func(t *testing.T, n *twoRoutes) {
+		deposit, _ := n.fastDeposit(0, pay(bob, 10))
+		expect := n.track(protocol.Ashgrove, following.Tracked{From: alice, To: bob, Amount: 10 * protocol.Unit, Ref: deposit.Ref})
+		expect("confirming false false false")
+		n.fill(deposit)
+		expect("confirming true false false")
+		n.base.Brindle.Reorg(1, false)
+		expect("confirming false false false")
+		n.fill(deposit)
+		expect("confirming true false false")
+		n.base.Brindle.Pass(1)
+		expect("confirming true true false")
+		n.relay(n.base, protocol.Deposits)
+		expect("repaid true true false")
+		n.deepen()
+		expect("repaid true true true")
+
+		burn := bindings.Batch{Groups: []bindings.Group{{FirstRef: protocol.Series{2}.Ref(0), Payments: protocol.AppendPayment(nil, bob, protocol.Unit)}}}
+		n.mine(n.base.Brindle, evmtest.Tx{From: alice, To: n.base.contracts.Brindle.Bridge, Data: bridge.Minter.PackBurnOnward(new(big.Int).SetUint64(n.cedar.contracts.Brindle.ChainID), carol, burn)})
+		expect = n.track(protocol.Brindle, following.Tracked{From: alice, To: bob, Amount: protocol.Unit, Ref: burn.Groups[0].FirstRef})
+		expect("confirming false false false")
+		parcel := n.hold()
+		expect("forwarding false false false")
+		must.NoError(t, n.base.ends.Forward(parcel))
+		expect("forwarding false false false")
+		n.relay(n.cedar, protocol.Deposits)
+		expect("arrived true false false")
+		n.deepen()
+		expect("arrived true true true")
+	})
+}
+
 func TestAnOrderShowsItsFee(t *testing.T) {
 	eachNetwork(t, func(t *testing.T, n *twoRoutes) {
 		vault, minter, owner := n.base.contracts.Ashgrove.Bridge, n.base.contracts.Brindle.Bridge, orderer.Address()
@@ -418,14 +474,26 @@ func TestAnOrderShowsItsFee(t *testing.T) {
 		signed.Signature = sign(n.home, vault, bridge.Endpoint.PackDepositOrderDigest(deposit, signed))
 		deposited := n.mine(n.home, evmtest.Tx{From: carol, To: vault, Data: bridge.Endpoint.PackDepositOrder(deposit, signed, nil)})
 
-		for tx, fee := range map[string]protocol.Amount{burned: 7, deposited: 9} {
+		deposit.Ref, deposit.Fee = common.Hash{3}, big.NewInt(11) // This one's money goes through the Vault.
+		digest := must.Get(bridge.View(t.Context(), n.home, vault, n.home.Tip().Hash, bridge.Endpoint.PackDepositOrderDigest(deposit, signed), bridge.Minter.UnpackBurnOrderDigest))
+		domain := must.Get(bridge.View(t.Context(), n.home, n.base.contracts.Ashgrove.Token, n.home.Tip().Hash, audittest.Dollar.PackDOMAINSEPARATOR(), audittest.Dollar.UnpackDOMAINSEPARATOR))
+		receive := crypto.Keccak256(
+			crypto.Keccak256([]byte("ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)")),
+			common.LeftPadBytes(owner[:], 32), common.LeftPadBytes(vault[:], 32), common.BigToHash(big.NewInt(3e6+11)).Bytes(), make([]byte, 32),
+			common.BigToHash(signed.ValidBefore).Bytes(), digest[:])
+		signed.Signature = evmtest.Sign(digest, orderer)
+		byToken := evmtest.Sign(crypto.Keccak256Hash([]byte{0x19, 1}, domain[:], receive), orderer)
+		authorized := n.mine(n.home, evmtest.Tx{From: carol, To: vault, Data: bridge.Endpoint.PackDepositOrder(deposit, signed, byToken)})
+
+		n.deepen()
+		for tx, fee := range map[string]protocol.Amount{burned: 7, deposited: 9, authorized: 11} {
 			want, byClient := transfer.OrderFee{Amount: fee, Recipient: carol}, must.Get(n.client.Status(t.Context(), common.HexToHash(tx)))
-			if got := n.expect(tx, "confirming depth")[0]; *got.OrderFee != want || *byClient[0].OrderFee != want {
+			if got := n.expect(tx, "signing quorum")[0]; *got.OrderFee != want || *byClient[0].OrderFee != want {
 				t.Errorf("its fee is %+v", got.OrderFee)
 			}
 		}
 		paid, earned := n.statement(n.base, owner), n.statement(n.base, carol)
-		if paid.Brindle.OrderFees.Amount != 7 || paid.Ashgrove.OrderFees.Amount != 9 || earned.Brindle.OrderFeesEarned.Amount != 7 || earned.Ashgrove.OrderFeesEarned.Amount != 9 {
+		if paid.Brindle.OrderFees.Amount != 7 || paid.Ashgrove.OrderFees.Amount != 20 || earned.Brindle.OrderFeesEarned.Amount != 7 || earned.Ashgrove.OrderFeesEarned.Amount != 20 {
 			t.Errorf("the owner has %+v, and the collector %+v", paid, earned)
 		}
 		if row := n.base.exported("/v1/transactions/" + burned + "/transfers.csv")[0]; row["order_fee"] != "0.000007" || row["route"] != "base" {
