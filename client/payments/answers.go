@@ -59,6 +59,8 @@ type Account struct {
 	Routes []string `json:"routes" nullable:"false"`
 
 	Treasury common.Address `json:"treasury"`
+	// Sponsor submits customers' orders. An order that names a submitter must name this one.
+	Sponsor common.Address `json:"sponsor"`
 	// BrindleChainID and BackedToken name the bridge that it pays over. A move keeps both.
 	BrindleChainID uint64         `json:"brindle_chain_id"`
 	BackedToken    common.Address `json:"backed_token"`

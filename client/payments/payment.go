@@ -17,6 +17,7 @@ type Speed string
 // The speeds.
 const (
 	Standard Speed = "standard" // across the bridge
+	Fast     Speed = "fast"     // the same, but a filler may pay the recipient at once, for a fee
 	Instant  Speed = "instant"  // from the company's float on Brindle
 )
 
@@ -27,9 +28,14 @@ type Request struct {
 	Direction protocol.Direction `json:"direction,omitempty" enum:"deposits,payouts"` // deposits, if it is empty
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
-	Speed     Speed              `json:"speed,omitempty" enum:"standard,instant"`
+	Speed     Speed              `json:"speed,omitempty" enum:"standard,fast,instant"`
+	// FillFeeBps is the ten-thousandths of a fast payment that its filler keeps. Zero means 5.
+	FillFeeBps uint16 `json:"fill_fee_bps,omitempty"`
 	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 24,000 gas. An instant payment cannot have one.
 	LedgerReference string `json:"ledger_reference,omitempty"`
+	// Row makes it a payroll's row: its LedgerReference, Recipient and Amount are paid once on the route, whichever account pays.
+	// If it is fast, the treasury pays the filler's fee on top.
+	Row bool `json:"row,omitempty"`
 
 	// Order is signed by a customer, whose money moves. The gateway pays its gas and its fee.
 	Order *client.Authorization `json:"order,omitempty"`
@@ -50,7 +56,7 @@ const (
 	Queued    Status = "queued"    // it is on disk, and can be cancelled
 	Sending   Status = "sending"   // it is in a batch, which may have been signed
 	Sent      Status = "sent"      // it is in a block of its source
-	Delivered Status = "delivered" // the recipient can spend it, in a block that is not final yet
+	Delivered Status = "delivered" // the recipient can spend it, but its transfer is not final yet
 	Owed      Status = "owed"      // the dollar token refused the recipient, so the Escrow keeps it as a debt until it can be paid
 )
 
@@ -80,6 +86,16 @@ type Tx struct {
 	Block uint64      `json:"block"`
 }
 
+// Fill is a filler's payment to a recipient, on Brindle.
+type Fill struct {
+	Filler   common.Address  `json:"filler"`
+	Fee      protocol.Amount `json:"fee"`
+	Received protocol.Amount `json:"received"`
+	Tx       Tx              `json:"tx"`
+	// Final means that only a reorg which is deeper than a lane waits can undo it.
+	Final bool `json:"final"`
+}
+
 // Progress is the part of a payment that changes.
 type Progress struct {
 	Status Status `json:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
@@ -88,6 +104,8 @@ type Progress struct {
 	Transfer    transfer.ID `json:"transfer,omitzero"`
 	Source      Tx          `json:"source,omitzero"`
 	Destination Tx          `json:"destination,omitzero"` // for a refunded payment, the refund's
+	// Fill is set once a filler has paid the recipient of a fast payment.
+	Fill Fill `json:"fill,omitzero"`
 	// PaidOut is set in a wind-down, when less than the amount was paid.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 	// AsOf names the blocks at which the gateway saw this.
@@ -102,7 +120,7 @@ type Payment struct {
 	Route          string             `json:"route"`
 	Created        time.Time          `json:"created"`
 	Direction      protocol.Direction `json:"direction" enum:"deposits,payouts"`
-	Speed          Speed              `json:"speed" enum:"standard,instant"`
+	Speed          Speed              `json:"speed" enum:"standard,fast,instant"`
 	Sender         common.Address     `json:"sender"`
 	Recipient      common.Address     `json:"recipient"`
 	Amount         protocol.Amount    `json:"amount"`

@@ -54,7 +54,6 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
 	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")
 	command.MarkFlagsMutuallyExclusive("dry-run", "check")
-	command.MarkFlagsMutuallyExclusive("fast", "gateway")
 
 	withLedgers := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -77,7 +77,8 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 	own := w.newAccount("treasury", w.Key)
 	own.sawBlock = db.SetLedgerTime
 	route := &intake.Route{
-		Route: w.Route, Store: db, Books: books, Treasury: own.address, Float: w.Float, Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
+		Route: w.Route, Store: db, Books: books, Treasury: own.address, Sponsor: w.SponsorKey.Address(), Float: w.Float,
+		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
 	}
 	w.exportBacklog(route)
 	tasks := []task{

@@ -18,8 +18,6 @@ import (
 type Channel interface {
 	// reserve is how much of the payer's tokens the channel will not spend.
 	reserve(protocol.Direction) protocol.Amount
-	// sendsRows reports whether the contracts that record rows will record those that the channel sends.
-	sendsRows() bool
 	// admit refuses rows that are over the channel's own limits. The payer has so much to spare, which is enough for them alone.
 	admit(_ context.Context, _ protocol.Direction, _ []*Row, spare protocol.Amount) error
 	// announce gives rows the Detail that must be on record before they are offered.
@@ -48,8 +46,6 @@ func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []
 	}
 	return err
 }
-
-func (direct) sendsRows() bool { return true }
 
 func (direct) announce([]*Row) {}
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -35,10 +36,12 @@ type gateway struct {
 	attempts map[*Row]int
 	// wasOpen has the rows whose present payment this run has seen on its way.
 	wasOpen map[*Row]bool
+	// hasOtherSpeed has the rows whose present key an earlier run has used at the other speed.
+	hasOtherSpeed map[*Row]bool
 }
 
 func newGateway(client *payments.Client, account payments.Account) *gateway {
-	return &gateway{client, account, map[*Row]int{}, map[*Row]bool{}}
+	return &gateway{client, account, map[*Row]int{}, map[*Row]bool{}, map[*Row]bool{}}
 }
 
 // Gateway returns one run's channel through a gateway, given a client of the run's route, and the account that it pays from.
@@ -63,8 +66,6 @@ func (g *gateway) reserve(direction protocol.Direction) protocol.Amount {
 	return 0
 }
 
-func (*gateway) sendsRows() bool { return false }
-
 var paymentID = regexp.MustCompile(`pay_[0-9a-f]{16,}`)
 
 // paymentIn returns the ID that a gateway's refusal or a row's detail names, if any.
@@ -88,7 +89,12 @@ func keyOf(direction protocol.Direction, row *Row) string {
 }
 
 func requestOf(direction protocol.Direction, row *Row) payments.Request {
-	return payments.Request{Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference}
+	order := row.order(direction)
+	request := payments.Request{Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference, Row: order.IsRow}
+	if order.Fast {
+		request.Speed = payments.Fast
+	}
+	return request
 }
 
 func (g *gateway) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
@@ -132,17 +138,24 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 	requests := make([]payments.Keyed, len(rows))
 	for i, row := range rows {
 		requests[i] = payments.Keyed{IdempotencyKey: fmt.Sprint(keyOf(direction, row), g.attempts[row]), Request: requestOf(direction, row)}
+		if request := &requests[i].Request; g.hasOtherSpeed[row] && request.Speed == payments.Fast {
+			request.Speed = payments.Standard
+		} else if g.hasOtherSpeed[row] {
+			request.Speed = payments.Fast
+		}
 	}
 	results, err := g.client.CreateMany(ctx, requests)
 	for i, result := range results {
 		switch row, payment := rows[i], result.Payment; {
 		case payment != nil && g.failedBefore(row, payment), result.Error != nil && result.Error.Repeat:
-			g.attempts[row]++
+			g.attempts[row], g.hasOtherSpeed[row] = g.attempts[row]+1, false
 			again = append(again, row)
 		case payment != nil:
 			g.note(row, payment)
 		case result.Error == nil:
 			row.mayBeSent, row.Detail = true, "the gateway's queue is full, or it is out of reach: "+err.Error()
+		case result.Error.Code == payments.IdempotencyConflict && direction == protocol.Deposits && !g.hasOtherSpeed[row]:
+			g.hasOtherSpeed[row], again = true, append(again, row)
 		case result.Error.Code == payments.ReferenceInUse && paymentIn(result.Error.Message) == "": // Each further try would spend a key.
 			row.setAside("the gateway says: " + result.Error.Error())
 		case result.Error.Code == payments.ReferenceInUse:
@@ -231,6 +244,8 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	}
 	if isAnothersRow(row, payment) { // SECURITY: the row has not failed, and must not be paid another way.
 		row.setAside(row.Detail + ". In place of that flag, put the address in a column earlier_payer")
+	} else if payment.Reason.Code == string(sending.RowPaid) { // The run's next look at the ledger finds who has paid it.
+		return
 	} else if isUnpaid(payment.Status) {
 		row.Result = Failed
 	} else if payment.Status.Ended() || payment.Status == payments.Owed {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/protocol"
@@ -78,5 +79,24 @@ func TestAFastRowsPayerAddsTheFillersFee(t *testing.T) {
 		o.Fast = false
 		o.pay("ANA,100,a\n")
 		o.expectSent(1)
+	})
+}
+
+func TestAGatewayPaysAFastRowOnceAtEitherSpeed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		row := &Row{Recipient: common.HexToAddress(ana), Amount: 100 * dollar, Reference: "a"}
+		request := requestOf(protocol.Deposits, row)
+		request.Speed, request.Row = payments.Fast, true
+		must.Get(o.caller().Create(o.ctx, keyOf(protocol.Deposits, row)+"0", request)) // as by a run with --fast that was stopped
+		o.pay("ANA,100,a\n")
+		o.Fast = true
+		o.pay("ANA,100,a\nBEN,100,b\n")
+		o.expectSent(2)
+		for _, sent := range o.Outbox(protocol.Deposits) {
+			if sent.Kind != protocol.FastDeposit || !strings.HasPrefix(sent.Amount.String(), "100.05") {
+				o.t.Errorf("a deposit is %+v", sent)
+			}
+		}
 	})
 }

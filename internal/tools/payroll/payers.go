@@ -45,7 +45,7 @@ func (r *Run) checkNamed() error {
 	case route.Name != r.Bridge.Route.Name:
 		return refuse("the file's rows take the route %s, and this run would take %s. Each route has its own references, so a file names its route in a column route",
 			route.Name, r.Bridge.Route.Name)
-	case named.Address == common.Address{} && !(r.hasRows[r.Payer.Direction.Source()] && r.Channel.sendsRows()):
+	case named.Address == common.Address{} && !r.hasRows[r.Payer.Direction.Source()]:
 		return errNoPayer(r.Path)
 	case named.Address != common.Address{} && named.Address != r.Payer.Address:
 		return refuse("the file names another payer: %s, and not %s. It may have rows on their way, which could be paid twice.\n"+

@@ -15,7 +15,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -129,7 +128,7 @@ func TestACopyWhosePayerWasChangedFromAGatewaysIsNotPaidAgain(t *testing.T) {
 		o.useGateway(1_000)
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
 		o.Options = own
-		knownbug.Expect(o.t, "open-1b", "paid again", o.paysAgain("ANA,5,a\n"))
+		must.NoError(o.t, o.paysAgain("ANA,5,a\n"))
 	})
 }
 

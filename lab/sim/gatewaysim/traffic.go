@@ -89,6 +89,8 @@ func (r *route) drawPayment() (*purpose, payments.Request) {
 		request.Speed, dollars = payments.Instant, r.between(1, 40)
 	} else if !r.isLean && r.chance(0.4) {
 		request.Direction = protocol.Payouts
+	} else if r.chance(0.3) { // Nobody fills it.
+		request.Speed = payments.Fast
 	}
 	p := r.newPurpose(request.Direction, dollars)
 	request.Recipient, request.Amount = p.to, p.amount
@@ -130,6 +132,7 @@ func (r *route) wantTwins() {
 func (r *route) wantReferenceTwice() {
 	p, request := r.drawPayment()
 	p.isOnce, request.Speed, request.LedgerReference = true, "", fmt.Sprint("invoice ", len(r.keys))
+	request.Row = r.chance(0.4)
 	for range r.between(1, 2) {
 		k := r.drawFate(r.newKey(p, request))
 		time.AfterFunc(r.seconds(0, pick(r.world, 0.1, 30)), func() { r.pursue(k) })

@@ -109,7 +109,7 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 	caller := callerOf(ctx)
 	account := payments.Account{
 		Route: route.Name, Routes: names(s.Routes),
-		Treasury: route.Treasury, Balances: route.Balances(), Float: route.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
+		Treasury: route.Treasury, Sponsor: route.Sponsor, Balances: route.Balances(), Float: route.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
 		APIKey: caller.Limits(), BrindleChainID: route.Brindle.ChainID, BackedToken: route.Brindle.Token,
 	}
 	for _, scope := range caller.Scopes {

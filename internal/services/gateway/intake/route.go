@@ -22,6 +22,7 @@ type Route struct {
 	Store    *store.Store
 	Books    *statement.Books
 	Treasury common.Address
+	Sponsor  common.Address // which submits customers' orders
 	Float    protocol.Amount
 
 	// Verify compares the database with the ledgers now, and returns store.ErrStale if it lacks a batch that they have run.

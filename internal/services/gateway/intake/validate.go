@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -30,6 +31,11 @@ const (
 func normalize(r *payments.Request) {
 	if r.Order != nil {
 		r.Direction = cmp.Or(r.Direction, r.Order.Direction)
+	}
+	if r.Order != nil && r.Order.Fast {
+		r.Speed = cmp.Or(r.Speed, payments.Fast)
+	} else if r.Order == nil && r.Speed == payments.Fast {
+		r.FillFeeBps = cmp.Or(r.FillFeeBps, sending.DefaultFillFeeBps)
 	}
 	r.Direction, r.Speed = cmp.Or(r.Direction, protocol.Deposits), cmp.Or(r.Speed, payments.Standard)
 	if len(r.Metadata) == 0 {
@@ -63,8 +69,10 @@ func (r *Route) validate(request payments.Request) *refusal {
 	switch {
 	case request.Direction != protocol.Deposits && request.Direction != protocol.Payouts:
 		return invalid("direction", "it must be %q or %q", protocol.Deposits, protocol.Payouts)
-	case request.Speed != payments.Standard && request.Speed != payments.Instant:
-		return invalid("speed", "it must be %q or %q", payments.Standard, payments.Instant)
+	case !slices.Contains([]payments.Speed{payments.Standard, payments.Fast, payments.Instant}, request.Speed):
+		return invalid("speed", "it must be %q, %q or %q", payments.Standard, payments.Fast, payments.Instant)
+	case request.Speed == payments.Fast && request.Direction != protocol.Deposits:
+		return invalid("speed", "only a deposit can be fast")
 	case request.Speed == payments.Instant && (request.Order != nil || request.Direction != protocol.Deposits):
 		return invalid("speed", "only a deposit from the treasury can be instant")
 	}
@@ -83,6 +91,14 @@ func validateOwn(r payments.Request) *refusal {
 		return invalid("recipient", "a recipient other than the zero address is required")
 	case r.Amount == 0 || r.Amount > maxAmount:
 		return invalid("amount", "an amount above 0 and up to %s is required", maxAmount)
+	case r.FillFeeBps != 0 && r.Speed != payments.Fast:
+		return invalid("fill_fee_bps", "only a fast payment has a filler's fee")
+	case r.FillFeeBps > sending.MaxFillFeeBps:
+		return invalid("fill_fee_bps", "it is in ten-thousandths of the amount, and may be at most %d", sending.MaxFillFeeBps)
+	case r.Row && r.LedgerReference == "":
+		return invalid("row", "a payroll's row needs a ledger_reference")
+	case store.OrderOf(r).Debit() > maxAmount:
+		return invalid("amount", "with the filler's fee it is over %s", maxAmount)
 	case r.ContractAccount:
 		return invalid("contract_account", "it applies only to an order")
 	}
@@ -93,6 +109,8 @@ func (r *Route) validateOrder(request payments.Request) *refusal {
 	switch order := request.Order; {
 	case request.Recipient != common.Address{} || request.Amount != 0 || request.LedgerReference != "":
 		return invalid("order", "an order has its own recipient, amount and reference, so leave out recipient, amount and ledger_reference")
+	case request.Row || request.FillFeeBps != 0 || order.Fast != (request.Speed == payments.Fast):
+		return invalid("order", "an order has its own speed and fee, and is no payroll's row, so leave out speed, fill_fee_bps and row")
 	case request.Direction != order.Direction:
 		return invalid("order.direction", "it is %q, and the payment's direction is %q", order.Direction, request.Direction)
 	case order.From == common.Address{}:
@@ -167,12 +185,16 @@ func (s *Server) admitOrder(route *Route, order client.Authorization, now time.T
 	if err := s.checkRecipient(order.To); err != nil {
 		return invalid("order.to", "%v", err)
 	}
-	if err := client.CheckOrder(route.Deployment, order.Order); err != nil {
+	if err := sending.CheckSigned(s.Network, route.Route, order); err != nil {
 		return invalid("order", "%v", err)
 	}
 	switch end := route.Deployment.End(order.Direction.Source()); {
 	case !slices.Contains(end.Ends(), order.Bridge):
 		return invalid("order.bridge", "the order is signed for %s, and this bridge is %s", order.Bridge, end.Bridge)
+	case order.Onward != "":
+		return invalid("order.onward", "a gateway does not carry onward transfers; send it with a wallet or a client")
+	case order.Submitter != common.Address{} && order.Submitter != route.Sponsor:
+		return invalid("order.submitter", "this gateway submits orders from %s", route.Sponsor)
 	case order.ValidBefore <= uint64(now.Unix()):
 		return refuse(payments.OrderExpired, "order.valid_before", "its time is up, so the sender must sign the order again")
 	case order.ValidBefore > uint64(now.Add(maxOrderLife).Unix()):

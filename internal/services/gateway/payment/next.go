@@ -132,6 +132,9 @@ func (s State) whileInBatch(event Event) (Step, error) {
 		return s.stayInBatch(now)
 
 	case Returned:
+		if s.Fill != (payments.Fill{}) { // SECURITY: another batch would pay its recipient a second time.
+			return s.announce(filledAndDropped.On(payments.Progress{Status: payments.Sending, Fill: s.Fill})), nil
+		}
 		return s.announce(payments.Progress{Status: payments.Queued}), nil
 
 	case Doubted:
@@ -143,6 +146,9 @@ func (s State) whileInBatch(event Event) (Step, error) {
 // interpret returns the progress that a look at the ledgers gives a member of a batch.
 func (s State) interpret(e Seen) payments.Progress {
 	now, isInNoBlock := e.Progress, e.Status == payments.Sending
+	if isInNoBlock { // A fill outlives its deposit, and can be looked up only through that.
+		now.Fill = s.Fill
+	}
 	switch {
 	case isInNoBlock && e.IsStranded:
 		return Stranded.On(now)
@@ -246,5 +252,5 @@ func (s State) giveUp(status payments.Status, why payments.Reason, asOf transfer
 // isSame reports whether there is no news for the company. Later blocks alone are none.
 func isSame(a, b payments.Progress) bool {
 	return a.Status == b.Status && a.Reason.Code == b.Reason.Code && a.Transfer == b.Transfer && a.Source == b.Source && a.Destination == b.Destination &&
-		(a.PaidOut == b.PaidOut || a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut)
+		a.Fill == b.Fill && (a.PaidOut == b.PaidOut || a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut)
 }

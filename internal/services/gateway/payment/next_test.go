@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/payment"
+	"trestle.example/trestle/transfer"
 )
 
 var (
@@ -42,6 +43,7 @@ func queued(isOrder bool) payment.State {
 
 func TestLives(t *testing.T) {
 	type life = []payment.Event
+	filled := payment.Seen{Progress: payments.Progress{Status: payments.Delivered, Fill: payments.Fill{Received: 1}}}
 	erased := payment.Doubted{Why: payment.Erased, End: seen(payments.Succeeded).Progress}
 	for name, c := range map[string]struct {
 		isOrder bool
@@ -51,6 +53,7 @@ func TestLives(t *testing.T) {
 		"the common case":                        {false, life{sealed, seen(payments.Sent), seen(payments.Delivered), seen(payments.Succeeded)}, "succeeded "},
 		"a reorg":                                {false, life{sealed, seen(payments.Sent), seen(payments.Sending)}, "sending ledger_busy"},
 		"a batch runs without it":                {false, life{sealed, payment.Returned{}, cancel}, "cancelled "},
+		"a filled one is not sent again":         {false, life{sealed, filled, seen(payments.Sending), payment.Returned{}}, "sending in_doubt"},
 		"a cancellation comes too late":          {false, life{sealed, cancel, deny, late}, "sending "},
 		"a cancelled order is not sent":          {true, life{cancel, short, payment.Unblocked{}, allow, sealed}, "queued cancelling"},
 		"a cancelled order expires":              {true, life{cancel, late}, "cancelled "},
@@ -133,6 +136,22 @@ func TestEveryFateIsNotedAsItWasRecalled(t *testing.T) {
 		step, err := payment.Next(queued(true), payment.Recalled{Fate: was, Now: now})
 		if was != payment.WasFoundPaid && (err != nil || payment.FateOf(step.Progress) != was) {
 			t.Errorf("fate %d gave %+v, and %v", was, step, err)
+		}
+	}
+}
+
+func TestAFilledPaymentIsDeliveredAtOnceAndNeverShownAsRefunded(t *testing.T) {
+	final := transfer.NewTx([32]byte{1}, 1, 100, 3)
+	for stage, want := range map[transfer.Stage]string{
+		transfer.Confirming: "delivered ", transfer.Repaid: "succeeded ", transfer.Refunded: "succeeded filler_not_repaid", transfer.Owed: "delivered ",
+	} {
+		sent := transfer.Transfer{Stage: stage, Amount: 100, Source: final, Offer: &transfer.Offer{Fee: 1}}
+		if stage == transfer.Confirming {
+			sent.Reason = transfer.ForDepth
+		}
+		sent.SetFill(transfer.Filling{Tx: final})
+		if got := payment.ProgressOf(&sent); string(got.Status)+" "+got.Reason.Code != want || got.Fill.Received != 99 {
+			t.Errorf("a filled deposit that is %s is %+v", stage, got)
 		}
 	}
 }

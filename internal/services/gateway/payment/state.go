@@ -88,7 +88,8 @@ func IsWithheld(why payments.Reason) bool { return why.Code == Cancelling || why
 // IsRefused reports whether a queued order has a fault of its own, which may or may not pass.
 func IsRefused(why payments.Reason) bool {
 	return slices.Contains([]client.Obstacle{
-		sending.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown, OrderRefused, OrderExpired,
+		sending.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown,
+		sending.Retired, sending.Unsupported, OrderRefused, OrderExpired,
 	}, client.Obstacle(why.Code))
 }
 
@@ -113,6 +114,7 @@ const (
 	LikeLateOrphan     Doubt = "A repair has let stand a transfer like this order, which may have been delivered after the gateway gave it up."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
+	filledAndDropped   Doubt = "A filler has paid its recipient, and a reorg has then dropped its deposit, which its batch can no longer make."
 	voidedBeforeLoss   Doubt = "A repair has voided it, and the database has since lost data, which may have had an earlier end."
 )
 

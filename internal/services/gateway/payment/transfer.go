@@ -16,6 +16,8 @@ func ProgressOf(t *transfer.Transfer) payments.Progress {
 		p.Destination = payments.Tx{Hash: last.Hash, Block: last.Block}
 	}
 	switch isPaid := t.Stage == transfer.Minted || t.Stage == transfer.Released; {
+	case t.Fill != nil && t.Stage != transfer.Pending:
+		return filled(p, t)
 	case t.Stage == transfer.Pending:
 		return payments.Progress{Status: payments.Sending, AsOf: t.AsOf}
 	case isPaid && t.Final():
@@ -41,6 +43,26 @@ func ProgressOf(t *transfer.Transfer) payments.Progress {
 	}
 	return p
 }
+
+// filled is ProgressOf for a transfer whose recipient a filler has paid.
+//
+// SECURITY: it succeeds even if its deposit comes back, since "refunded" would have the company pay again.
+func filled(p payments.Progress, t *transfer.Transfer) payments.Progress {
+	fill := t.Fill
+	p.Fill = payments.Fill{Filler: fill.Filler, Fee: fill.Fee, Received: fill.Received, Tx: payments.Tx{Hash: fill.Tx.Hash, Block: fill.Tx.Block}, Final: fill.Final}
+	if p.Status, p.Reason = payments.Delivered, (payments.Reason{}); t.Final() && fill.Final && t.Stage != transfer.Owed {
+		p.Status = payments.Succeeded
+	}
+	if t.Stage != transfer.Repaid && t.Stage != transfer.Minted {
+		p.Destination = payments.Tx{}
+		if p.Status == payments.Succeeded {
+			p.Destination, p.Reason = p.Fill.Tx, notRepaid
+		}
+	}
+	return p
+}
+
+var notRepaid = payments.Reason{Code: "filler_not_repaid", Message: "A filler has paid the recipient. The deposit was then refunded or voided, and did not repay the filler."}
 
 const (
 	forDepth  = "It is waiting for confirmations."

@@ -242,5 +242,6 @@ func isSame(a, b Payment) bool {
 func (p Payment) canonical() []byte {
 	p.Request.Direction = cmp.Or(p.Request.Direction, p.Queue.direction())
 	p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
+	p.Request.Row = false // A payroll that was begun on contracts without rows must meet its payments.
 	return encode(requestFormat, &p.Request)
 }

@@ -50,7 +50,7 @@ func decode[T any](format func(*coder, *T), data []byte, into *T) error {
 	return nil
 }
 
-func number[T ~uint8 | ~int | ~int64 | ~uint64](c *coder, n *T) {
+func number[T ~uint8 | ~uint16 | ~int | ~int64 | ~uint64](c *coder, n *T) {
 	if !c.isReading {
 		c.data = binary.AppendUvarint(c.data, uint64(*n))
 	} else if value, size := binary.Uvarint(c.data); size > 0 {

@@ -165,6 +165,7 @@ func (s *Store) Items(ctx context.Context, batch int64, isWanted func(Movement) 
 			m := &b.Members[i]
 			items[i].Movement, _ = t.movementOf(&b, m)
 			items[i].Payment = s.present(stored[i], m.Ref, m.Progress)
+			items[i].Payment.Amount = m.Amount // That of a fast row has the filler's fee on top.
 			t.needsConfirming = t.needsConfirming || m.Progress.Status.Ended()
 		}
 		return items, err

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"math/big"
 	"path"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -57,7 +60,10 @@ func requestFormat(c *coder, r *payments.Request) {
 	text(c, &r.Speed)
 	text(c, &r.LedgerReference)
 	optional(c, &r.Order, orderFormat)
-	c.flag(&r.ContractAccount)
+	hasFee := r.FillFeeBps != 0
+	if c.flag(&r.ContractAccount, &r.Row, &hasFee); hasFee {
+		number(c, &r.FillFeeBps)
+	}
 	text(c, &r.Reference)
 	names := slices.Sorted(maps.Keys(r.Metadata))
 	list(c, &names, func(name *string) {
@@ -78,7 +84,20 @@ func orderFormat(c *coder, a *client.Authorization) {
 	text(c, &a.Numbered.Series)
 	number(c, &a.Numbered.Number)
 	number(c, &a.Lifetime)
-	c.flag(&a.IgnoreQueue)
+	var nobody common.Address
+	hasTerms := a.Form != "" || a.Fast || a.FillFeeBps != 0 || a.FillBy != 0 || a.Onward != "" || a.LastChain != 0 || a.RefundTo != nobody ||
+		a.Fee != 0 || a.FeeTo != nobody || a.Submitter != nobody
+	if c.flag(&a.IgnoreQueue, &hasTerms, &a.Fast); hasTerms { // An order of schema 12 keeps its bytes, from which its payment's ID is made.
+		text(c, &a.Form)
+		number(c, &a.FillFeeBps)
+		number(c, &a.FillBy)
+		text(c, &a.Onward)
+		number(c, &a.LastChain)
+		c.array(a.RefundTo[:])
+		number(c, &a.Fee)
+		c.array(a.FeeTo[:])
+		c.array(a.Submitter[:])
+	}
 	number(c, &a.ValidBefore)
 	c.array(a.Bridge[:])
 	c.array(a.Batches[:])
@@ -89,9 +108,13 @@ func orderFormat(c *coder, a *client.Authorization) {
 // batchFormat is the part of a batch that never changes.
 func batchFormat(c *coder, b *Batch) {
 	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != reads.Tag{} })
-	hasNotes := len(b.Notes) > 0
-	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes); hasNotes {
+	hasNotes, hasTerms := len(b.Notes) > 0, b.Terms != Terms{}
+	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes, &hasTerms); hasNotes {
 		text(c, &b.Notes)
+	}
+	if hasTerms {
+		number(c, &b.FillFeeBps)
+		c.flag(&b.AreRows)
 	}
 	c.array(b.Link.Previous[:])
 	c.array(b.Link.ID[:])
@@ -149,7 +172,7 @@ type progressSeries struct {
 
 func (s *progressSeries) next(c *coder, p *payments.Progress) {
 	shared := *p
-	shared.Transfer.Number = 0
+	shared.Transfer.Number, shared.Fill.Fee, shared.Fill.Received = 0, 0, 0
 	if !c.isReading {
 		s.find(shared)
 	}
@@ -164,7 +187,10 @@ func (s *progressSeries) next(c *coder, p *payments.Progress) {
 	if c.isReading {
 		*p = s.distinct[s.index]
 	}
-	near(c, &p.Transfer.Number, &s.transfer)
+	if near(c, &p.Transfer.Number, &s.transfer); p.Fill.Tx != (payments.Tx{}) {
+		number(c, &p.Fill.Fee)
+		number(c, &p.Fill.Received)
+	}
 }
 
 func (s *progressSeries) find(shared payments.Progress) {
@@ -192,7 +218,16 @@ func progressFormat(c *coder, p *payments.Progress) {
 		c.array(tx.Hash[:])
 		number(c, &tx.Block)
 	}
-	optional(c, &p.PaidOut, number)
+	isShort, isFilled := p.PaidOut != nil, p.Fill.Tx != payments.Tx{}
+	if c.flag(&isShort, &isFilled, &p.Fill.Final); isShort {
+		p.PaidOut = cmp.Or(p.PaidOut, new(protocol.Amount))
+		number(c, p.PaidOut)
+	}
+	if isFilled {
+		c.array(p.Fill.Filler[:])
+		c.array(p.Fill.Tx.Hash[:])
+		number(c, &p.Fill.Tx.Block)
+	}
 	asOfFormat(c, &p.AsOf)
 }
 

@@ -67,7 +67,8 @@ func TestFormatsKeepEveryField(t *testing.T) {
 	checkFormat(t, paymentFormat, func(p *Payment) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
 		p.entry, p.Request.Route = entry{lag: 7, stamp: 9}, "" // Each route has its own tables.
-		p.Request.Order.NewSince = time.Time{}                 // No request has it.
+		order := p.Request.Order
+		order.NewSince, order.ThisRouteOnly, order.IsRow = time.Time{}, false, false // No request has them.
 	})
 	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.WasLost = 0, false })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})

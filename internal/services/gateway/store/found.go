@@ -65,7 +65,7 @@ func foundFormat(c *coder, f *Found) {
 }
 
 func (p Payment) likeness() Likeness {
-	l := Likeness{Queue: p.Queue, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
+	l := Likeness{Queue: p.Queue, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: OrderOf(p.Request).Debit()}
 	if p.Request.LedgerReference != "" {
 		l.Text = client.Text(p.Request.LedgerReference).Ref()
 	}

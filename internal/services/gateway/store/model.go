@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
@@ -83,12 +84,26 @@ func (p *Payment) AsMember() Member {
 	}
 }
 
+// OrderOf returns what a request asks of the treasury, without any number that the gateway gives it.
+func OrderOf(r payments.Request) client.Order {
+	return client.Order{
+		Direction: r.Direction, To: r.Recipient, Amount: r.Amount, Reference: r.LedgerReference, Fast: r.Speed == payments.Fast, FillFeeBps: r.FillFeeBps, IsRow: r.Row,
+	}
+}
+
+// Terms are what all the payments in a batch of the treasury share.
+type Terms struct {
+	FillFeeBps uint16 // or 0, unless they are fast
+	AreRows    bool
+}
+
 // Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.
 type Batch struct {
 	Number int64 // its place in the order of sealing
 	Queue  Queue
 	// Link is its place in the treasury's chain. It is zero for customers' orders, and for payments that were found already made.
 	Link reads.Link
+	Terms
 	// After is a block of the source, up to which none of the members was paid. In a linked batch it is a final one.
 	After   uint64
 	Members []Member

@@ -154,6 +154,8 @@ func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) 
 	}
 	if p.Queue == Instant {
 		shown.Speed = payments.Instant
+	} else if p.Request.Speed == payments.Fast {
+		shown.Speed = payments.Fast
 	}
 	return shown
 }

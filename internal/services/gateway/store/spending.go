@@ -96,7 +96,7 @@ func (t *session) spend(s Submission, all allowances) error {
 	}
 	own := all.of(s.Account, s.Caller)
 	if s.Request.Order == nil {
-		if total, fits := own.add(Spending{Amount: s.amount()}, s.Daily); !fits {
+		if total, fits := own.add(Spending{Amount: OrderOf(s.Request).Debit()}, s.Daily); !fits {
 			return fmt.Errorf("%w: it would have paid %v today (UTC), and may pay %v", ErrLimit, total.Amount, s.Daily.Amount)
 		}
 	} else if total, fits := own.add(Spending{Gas: s.Gas}, s.Daily); !fits {

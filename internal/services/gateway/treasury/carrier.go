@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,7 +69,7 @@ func (c *carrier) Queues() []store.Queue {
 func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Payment) (plan dispatch.Plan, _ error) {
 	orders := make([]client.Order, len(queued))
 	for i, p := range queued {
-		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
+		orders[i] = c.orderFor(&p)
 	}
 	options := sending.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
 	if queue == store.Burns {
@@ -85,36 +86,54 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	if c.isStalled.Load() {
 		return dispatch.Plan{Waiting: forSending}, nil
 	}
-	var payable []sending.LinkedOrder
-	var members []store.Member
+	var kinds []store.Terms
+	members := map[store.Terms][]store.Member{}
 	for i, verdict := range checked.Verdicts {
-		if p := &queued[i]; payment.IsWithheld(p.Deferral) && verdict.Use == nil { // Its reference has not made it.
+		switch p := &queued[i]; {
+		case payment.IsWithheld(p.Deferral) && verdict.Use == nil: // Its reference has not made it.
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: p.Deferral})
-			continue
+		case verdict.Err != nil:
+			c.setAside(&plan, p, verdict, checked.Final)
+		default:
+			terms := store.Terms{FillFeeBps: orders[i].FillFeeBps, AreRows: orders[i].IsRow}
+			if members[terms] == nil {
+				kinds = append(kinds, terms)
+			}
+			members[terms] = append(members[terms], c.memberOf(p, orders[i].Debit()))
 		}
-		if verdict.Err != nil {
-			c.setAside(&plan, &queued[i], verdict)
-			continue
-		}
-		if orders[i].Reference == "" {
-			orders[i].Numbered = c.nextNumber(queue, checked.Limits.LaneOf(orders[i].Amount))
-		}
-		member := c.memberOf(&queued[i], client.ReferenceOf(orders[i]))
-		payable, members = append(payable, orderOf(&member)), append(members, member)
 	}
-	for previous := c.chain.End(); len(members) > 0; {
-		size, link := checked.Fit(payable, options.Instant), reading.NewLink(previous)
-		plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Link: link, After: checked.Final, Members: members[:size:size]})
-		previous, payable, members = link.Hash(), payable[size:], members[size:]
+	previous := c.chain.End()
+	for _, terms := range kinds {
+		rest, payable := members[terms], make([]sending.LinkedOrder, len(members[terms]))
+		for i := range rest {
+			if rest[i].Ref == (common.Hash{}) {
+				rest[i].Ref = reading.Reference{Numbered: c.nextNumber(queue, checked.Limits.LaneOf(rest[i].Amount))}.Ref()
+			}
+			payable[i] = orderOf(&rest[i])
+		}
+		for len(rest) > 0 {
+			size, link := checked.Fit(payable, options.Instant), reading.NewLink(previous)
+			if terms.AreRows { // Each takes about twice the gas of a text.
+				size = min(max(checked.Fit(slices.Repeat(payable[:size], 2), false)/2, 1), sending.MaxRows)
+			}
+			plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Terms: terms, Link: link, After: checked.Final, Members: rest[:size:size]})
+			previous, payable, rest = link.Hash(), payable[size:], rest[size:]
+		}
 	}
 	return plan, nil
+}
+
+func (c *carrier) orderFor(p *store.Payment) client.Order {
+	order := store.OrderOf(p.Request)
+	order.Direction = c.side.Outbound()
+	return order
 }
 
 // EndPlan implements dispatch.Reserver.
 func (c *carrier) EndPlan() { c.chain.EndPlan() }
 
 // setAside deals with a payment that cannot be sent.
-func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {
+func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict, final uint64) {
 	var until time.Time
 	switch use := verdict.Use; {
 	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant && p.Request.Amount > c.config.Float:
@@ -122,10 +141,10 @@ func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client
 	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant:
 		plan.Waiting = forFloat
 		return
-	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, use != nil && !use.Final:
+	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, use != nil && !use.Final, verdict.Payer.Block > final:
 		until = deferral(p)
-	case use != nil && isSame(use.Payment, p):
-		made := store.Batch{Queue: p.Queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
+	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), p.Queue == store.Instant):
+		made := store.Batch{Queue: p.Queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
 		return
 	}
@@ -141,10 +160,14 @@ func deferral(p *store.Payment) time.Time {
 	return time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
 }
 
-// isSame reports whether a text has made exactly some payment, in a way that can be followed.
-func isSame(paid *client.Payment, p *store.Payment) bool {
-	return paid != nil &&
-		*paid == client.Payment{To: p.Request.Recipient, Amount: p.Request.Amount, Instant: p.Queue == store.Instant, Tx: paid.Tx, Block: paid.Block}
+// isMadeBy reports whether what a text has paid is some order, in a way that can be followed. Whether it was fast makes no difference.
+func (t *Treasury) isMadeBy(paid *client.Payment, order client.Order, isInstant bool) bool {
+	if paid == nil || paid.Instant != isInstant || paid.OtherBridge != (common.Address{}) {
+		return false
+	}
+	crossing := *paid
+	crossing.Instant = false
+	return t.config.Client.Pays(&crossing, order)
 }
 
 func (c *carrier) nextNumber(queue store.Queue, lane int) transfer.Numbered {
@@ -158,11 +181,13 @@ func (c *carrier) nextNumber(queue store.Queue, lane int) transfer.Numbered {
 	return *next
 }
 
-func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.Member {
-	return store.Member{
-		Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(),
-		Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: p.Request.Amount, Ref: reference.Ref(),
+// memberOf leaves the Ref zero if the payment has no ledger reference.
+func (c *carrier) memberOf(p *store.Payment, amount protocol.Amount) store.Member {
+	m := store.Member{Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: amount}
+	if p.Request.LedgerReference != "" {
+		m.Ref = client.Text(p.Request.LedgerReference).Ref()
 	}
+	return m
 }
 
 func orderOf(m *store.Member) sending.LinkedOrder {
@@ -201,6 +226,7 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
 	linked := sending.LinkedBatch{Link: batch.Link, Instant: batch.Queue == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
+	linked.FillFeeBps, linked.Rows = batch.FillFeeBps, batch.AreRows
 	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
 		return c.delivered(ctx, number, after, repairedAt)

@@ -22,7 +22,8 @@ func (t *Treasury) CheckUnpaid(ctx context.Context, p payments.Payment) error {
 			return err
 		}
 		use := found.Uses[0]
-		if made := use.Payment; made != nil && made.To == p.Recipient && made.Amount == p.Amount && made.Instant == (source != p.Direction) {
+		if made := use.Payment; made != nil && made.To == p.Recipient && (made.Amount == p.Amount || made.Amount-protocol.Offer{FeeBps: made.FillFeeBps}.Fee(made.Amount) == p.Amount) &&
+			made.Instant == (source != p.Direction) { // A fast row has its filler's fee on top.
 			return fmt.Errorf("%w, unless it has been made: %s", store.ErrNotCancellable, use)
 		}
 	}
