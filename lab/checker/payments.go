@@ -52,6 +52,8 @@ type cashier struct {
 	paired map[*record.Sent]*payment
 	// mayWait says that the run may end with payments still on their way.
 	mayWait bool
+	// idPrefix begins the IDs of the route's transfers.
+	idPrefix string
 
 	counts           Payments
 	byMinute         []paymentDelays
@@ -60,6 +62,9 @@ type cashier struct {
 
 func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
 	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent), toBlockByAccount: map[int][]Seconds{}}
+	if route := schedule.Scenario; route.Route() > 0 {
+		c.idPrefix = route.RouteName() + "/"
+	}
 	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || mayWait(schedule.Scenario)
 	for _, transfers := range schedule.Transfers {
 		for _, t := range transfers {

@@ -60,7 +60,7 @@ func (c *cashier) untrueEnd(f fate, said record.Statement) string {
 	truth.Ref, truth.Transfer = f.payment.ref, ""
 	truth.Source = record.Inclusion{Hash: *f.payment.tx, Block: f.payment.in.number}
 	if f.transfer != nil {
-		truth.Transfer = fmt.Sprintf("%s/%s", f.chain.Outbound(), f.payment.place)
+		truth.Transfer = fmt.Sprintf("%s%s/%s", c.idPrefix, f.chain.Outbound(), f.payment.place)
 	}
 	if f.status != "owed" { // A debt is reported before its block is final.
 		truth.Destination = record.Inclusion{Hash: *f.endedBy, Block: f.endedIn.number}

@@ -146,6 +146,8 @@ func (c *company) body(r *request) []byte {
 	asked := payments.Request{Recipient: r.To, Amount: protocol.Amount(r.Amount)}
 	if r.Instant {
 		asked.Speed = payments.Instant
+	} else if r.IsFast {
+		asked.Speed, asked.FillFeeBps = payments.Fast, uint16(c.schedule.Scenario.Fillers.OfferedBPS())
 	}
 	if r.chain == protocol.Brindle {
 		asked = payments.Request{Order: c.order(r)}

@@ -16,7 +16,6 @@ func checkFeatures(s *scenario.Scenario) error {
 		}
 	}
 	for i, phase := range s.Traffic {
-		need(phase.FastShare > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].fast_share", i), "a gateway with fast payments")
 		need(phase.Onward > 0 && phase.Via == scenario.ViaGateway, fmt.Sprintf("traffic[%d].onward", i), "a gateway with onward transfers")
 	}
 	return errors.Join(lacks...)

@@ -258,6 +258,7 @@ export interface components {
             retention_seconds: number;
             route: string;
             routes: string[];
+            sponsor: Hex;
             treasury: Hex;
         };
         AsOf: {
@@ -366,6 +367,13 @@ export interface components {
         Failure: {
             error: components["schemas"]["Error"];
         };
+        Fill: {
+            fee: string;
+            filler: Hex;
+            final: boolean;
+            received: string;
+            tx: components["schemas"]["Tx"];
+        };
         Flow: {
             /** @description Paid to their recipients. */
             delivered: components["schemas"]["Total"];
@@ -406,6 +414,8 @@ export interface components {
             contract_account?: boolean;
             /** @enum {string} */
             direction?: "deposits" | "payouts";
+            /** Format: int32 */
+            fill_fee_bps?: number;
             idempotency_key: string;
             ledger_reference?: string;
             metadata?: {
@@ -415,8 +425,9 @@ export interface components {
             recipient?: Hex;
             reference?: string;
             route?: string;
+            row?: boolean;
             /** @enum {string} */
-            speed?: "standard" | "instant";
+            speed?: "standard" | "fast" | "instant";
         };
         Line: {
             amount?: string;
@@ -474,6 +485,7 @@ export interface components {
             destination?: components["schemas"]["Tx"];
             /** @enum {string} */
             direction: "deposits" | "payouts";
+            fill?: components["schemas"]["Fill"];
             id: string;
             idempotency_key: string;
             ledger_reference?: string;
@@ -490,7 +502,7 @@ export interface components {
             sender: Hex;
             source?: components["schemas"]["Tx"];
             /** @enum {string} */
-            speed: "standard" | "instant";
+            speed: "standard" | "fast" | "instant";
             sponsored?: boolean;
             /** @enum {string} */
             status: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";
@@ -522,6 +534,8 @@ export interface components {
             contract_account?: boolean;
             /** @enum {string} */
             direction?: "deposits" | "payouts";
+            /** Format: int32 */
+            fill_fee_bps?: number;
             ledger_reference?: string;
             metadata?: {
                 [key: string]: string;
@@ -530,8 +544,9 @@ export interface components {
             recipient?: Hex;
             reference?: string;
             route?: string;
+            row?: boolean;
             /** @enum {string} */
-            speed?: "standard" | "instant";
+            speed?: "standard" | "fast" | "instant";
         };
         Result: {
             error?: components["schemas"]["Error"];
