@@ -7,6 +7,7 @@
 //	queue.go              the home ledger's deposits that are not minted yet
 //	fill.go               from the open lots to transactions
 //	account.go            nonces, and the fills that may yet run
-//	book.go, bookmark.go  what settled blocks show it has paid and not got back, and how a restart finds that
-//	run.go                the process, with its metrics
+//	book.go, logs.go      what settled blocks show it has paid and not got back
+//	bookmark.go           how a restart finds those blocks
+//	report.go, run.go     its figures, and the process
 package filler

@@ -48,7 +48,7 @@ func (f *Filler) fill(ctx context.Context, now time.Time) error {
 			wanted, payments = append(wanted, l), payments+len(l.payments)
 		}
 	}
-	f.isWaiting = slices.ContainsFunc(open, func(l *lot) bool { return !slices.Contains(hopeless, l.why) })
+	f.isWaiting = f.isWaiting || slices.ContainsFunc(open, func(l *lot) bool { return !slices.Contains(hopeless, l.why) })
 	if len(wanted) == 0 || facts.room == 0 {
 		return err
 	}
@@ -93,7 +93,7 @@ func (f *Filler) openLots(ctx context.Context) (open []*lot, failure error) {
 			switch {
 			case l.takenOn == f.branch || pending[l.ID] || l.tries >= maxTries:
 			case stop != nil:
-				l.why = stopped
+				l.why, f.isWaiting = stopped, true
 			default:
 				open = append(open, l)
 			}
@@ -126,12 +126,14 @@ func (f *Filler) whyNotLane(ctx context.Context, q *queue) error {
 	if backlog := f.dest.backlogs[q.lane]; backlog.Count > f.passedCount(q) && f.dest.head.Time <= backlog.EndsAt() {
 		return errors.New("the Minter has marked the lane's deposits as a backlog that will lapse")
 	}
-	if finalAt := f.home.rule.FinalAt(q.lane, next.Block); finalAt < f.home.head.Number {
+	// A tag makes many blocks final at once, so FinalAt can be too early. What the filler saw itself comes first.
+	isLatelyFinal := f.recent[0].rule.FinalBlock(q.lane, f.recent[0].head.Number) < next.Block
+	if finalAt := f.home.rule.FinalAt(q.lane, next.Block); !isLatelyFinal && finalAt < f.home.head.Number {
 		final, err := f.Home.HeaderByNumber(ctx, finalAt)
 		if err != nil {
 			return err
 		}
-		if waited := time.Duration(f.home.head.Time-min(final.Time, f.home.head.Time)) * time.Second; waited > f.Config.MaxStall.Duration {
+		if waited := f.since(final); waited > f.Config.MaxStall.Duration {
 			return fmt.Errorf("the route is stalled: a deposit has been final for %s and is not minted", waited)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,7 +51,9 @@ type Filler struct {
 
 // memory is what a new process lacks.
 type memory struct {
-	home    homeView
+	home homeView
+	// recent are the home ledger's heads within max_stall of the last, oldest first.
+	recent  []homeView
 	queues  [protocol.Lanes]*queue
 	dest    destinationView
 	account *account
@@ -164,6 +167,7 @@ func (f *Filler) readHome(ctx context.Context, head ethrpc.Header) error {
 			return err
 		}
 		f.home = homeView{head, status, rule}
+		f.recent = slices.DeleteFunc(append(f.recent, f.home), func(view homeView) bool { return f.since(view.head) > f.Config.MaxStall.Duration })
 	}
 	if f.book.at == 0 { // The queues begin at the cursors of a settled block.
 		return nil
@@ -174,6 +178,11 @@ func (f *Filler) readHome(ctx context.Context, head ethrpc.Header) error {
 		return struct{}{}, nil
 	})
 	return nil
+}
+
+// since is how much older a block of the home ledger is than its head.
+func (f *Filler) since(block ethrpc.Header) time.Duration {
+	return time.Duration(f.home.head.Time-min(block.Time, f.home.head.Time)) * time.Second
 }
 
 // lanes returns those whose smallest deposit is within the policy.

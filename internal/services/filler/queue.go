@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxQueue bounds the entries of a lane that are held in memory. A longer backlog stops the lane's fills.
-	maxQueue = 1_000_000
+	maxQueue = 500_000
 	// readsPerStep bounds a step, to about 32,000 entries of a lane.
 	readsPerStep = 8
 )

@@ -36,7 +36,7 @@ type Report struct {
 
 // Report returns a copy of the figures.
 func (f *Filler) Report() Report {
-	r := Report{Stop: cmp.Or(f.stop, f.firstLaneStop), AtRisk: f.exposure().total, Lost: f.lost, Tokens: f.dest.tokens, Totals: f.totals, Passed: maps.Clone(f.passed)}
+	r := Report{Stop: cmp.Or(f.account.sender.OutOfCoin(), f.stop, f.firstLaneStop), AtRisk: f.exposure().total, Lost: f.lost, Tokens: f.dest.tokens, Totals: f.totals, Passed: maps.Clone(f.passed)}
 	if f.coin != nil {
 		r.Coins = inCoins(f.coin)
 	}

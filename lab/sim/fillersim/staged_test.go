@@ -255,3 +255,34 @@ func TestALateFillDoesNotFollowTheMintOfARenumberedLot(t *testing.T) {
 		t.Errorf("the recipient got %v", w.readBooks().credits)
 	}
 }
+
+func TestATagThatMovesFarAtOnceIsNoStall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.open(audittest.NewTagged(t, accounts()...))
+	h := w.hire(usual)
+	w.isStalled = true
+	w.pass(6)
+	h.config.MaxStall.Duration = time.Hour // The judge knows no tags, and the process keeps its own limit.
+	w.send(w.usualOrder(senders[0], dollar))
+	w.pass(30)
+	w.home.chain.Finalized = w.home.chain.Tip().Number
+	if !w.isFilled(w.usualOrder(senders[0], dollar)) {
+		t.Errorf("it reports %+v", h.process.Report())
+	}
+	w.pass(12)
+	expectStop(t, h, "stalled")
+}
+
+func TestItLearnsItsRiskAnewAfterADeepReorgOfTheDestination(t *testing.T) {
+	w, h := stage(t, usual)
+	w.isStalled = true
+	w.isFilled(w.usualOrder(senders[0], 100*dollar))
+	w.pass(int(depths[0]))
+	w.dest.uptake, w.dest.pool = 0, map[slot][]evmtest.Tx{}
+	w.dest.reorg(int(depths[0])+2, nil)
+	w.dest.uptake, w.isStalled = 1, false
+	if w.judgeEnd(); h.process.Report().Lost != 0 {
+		t.Errorf("it reports %+v", h.process.Report())
+	}
+}
