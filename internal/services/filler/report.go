@@ -37,6 +37,7 @@ type Report struct {
 // Report returns a copy of the figures.
 func (f *Filler) Report() Report {
 	r := Report{Stop: cmp.Or(f.account.sender.OutOfCoin(), f.stop, f.firstLaneStop), AtRisk: f.exposure().total, Lost: f.lost, Tokens: f.dest.tokens, Totals: f.totals, Passed: maps.Clone(f.passed)}
+	r.Lost = min(r.Lost, r.AtRisk) // It may be from before the last repayments.
 	if f.coin != nil {
 		r.Coins = inCoins(f.coin)
 	}

@@ -202,11 +202,11 @@ func (w *world) deepReorg() func() {
 		}
 		return []evmtest.Tx{tx}
 	})
-	w.hasBroken = true
 	return func() {
 		w.bridge.OnBoth(bridge.Endpoint.PackPause())
 		w.settle()
 		w.bridge.Repair()
+		w.writeOff()
 		w.resume()
 	}
 }

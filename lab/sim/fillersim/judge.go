@@ -2,6 +2,7 @@ package fillersim
 
 import (
 	"bytes"
+	"iter"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -50,7 +51,7 @@ func (w *world) readBooks() books {
 		for _, log := range block.Logs {
 			switch log.Topics[0] {
 			case transferTopic:
-				if to := common.BytesToAddress(log.Topics[2][:]); w.payments[to] != nil {
+				if to := common.BytesToAddress(log.Topics[2][:]); w.payments[to] != nil && block.Number > w.payments[to].writtenOff {
 					b.credits[to] = append(b.credits[to], credit{common.BytesToAddress(log.Topics[1][:]), protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())})
 				}
 			case bridge.RepaidTopic:
@@ -63,6 +64,9 @@ func (w *world) readBooks() books {
 			case bridge.DeliveredTopic:
 				run := must.Get(end.ParseConsumption(&log))
 				for i, entry := range run.Entries {
+					if block.Number <= w.payments[entry.Recipient].writtenOff {
+						continue
+					}
 					b.isRepaid[entry.Recipient] = b.isRepaid[entry.Recipient] || repaid[run.First()+uint64(i)]
 					b.isRefunded[entry.Recipient] = b.isRefunded[entry.Recipient] || skipped[run.First()+uint64(i)]
 				}
@@ -72,6 +76,34 @@ func (w *world) readBooks() books {
 		}
 	}
 	return b
+}
+
+// writeOff follows a repair, whose admin has paid for the mints of deposits that are gone. If one comes back, it is a new deposit.
+func (w *world) writeOff() {
+	b := w.readBooks()
+	for recipient := range w.deposited() {
+		delete(b.credits, recipient)
+	}
+	for recipient, credits := range b.credits {
+		if b.isRepaid[recipient] || credits[0].from == (common.Address{}) {
+			w.payments[recipient].writtenOff = w.dest.chain.Tip().Number
+		}
+	}
+}
+
+// deposited yields the recipient and the block of each deposit on the home ledger's present branch.
+func (w *world) deposited() iter.Seq2[common.Address, uint64] {
+	return func(yield func(common.Address, uint64) bool) {
+		for i := range w.home.chain.Blocks {
+			for _, run := range w.home.runsIn(&w.home.chain.Blocks[i]) {
+				for _, entry := range run.Entries {
+					if !yield(entry.Recipient, run.Block) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // outstanding returns what a filler has paid and has not been repaid, in all and by sender. The second leaves out refunded deposits.
@@ -89,21 +121,16 @@ func (w *world) outstanding(b books, h *host) (total protocol.Amount, bySender m
 
 // judgeBlocks runs before the fillers see each tick's blocks.
 func (w *world) judgeBlocks() {
-	tip := w.home.chain.Tip().Number
-	for i := range w.home.chain.Blocks {
-		for _, run := range w.home.runsIn(&w.home.chain.Blocks[i]) {
-			for _, entry := range run.Entries {
-				p := w.payments[entry.Recipient]
-				p.confirmations = max(p.confirmations, tip+1-run.Block)
-			}
-		}
+	for recipient, block := range w.deposited() {
+		p := w.payments[recipient]
+		p.confirmations = max(p.confirmations, w.home.chain.Tip().Number+1-block)
 	}
 
 	b := w.readBooks()
 	for recipient, credits := range b.credits {
 		p := w.payments[recipient]
 		switch {
-		case len(credits) > 1 && (!w.hasBroken || credits[1].from != common.Address{}):
+		case len(credits) > 1:
 			w.fail(creditedTwice, "%s got %v", recipient, credits)
 		case credits[0].from == common.Address{} && credits[0].amount != p.amount, credits[0].amount < p.cost():
 			w.fail(moneyLost, "%s got %v of %s", recipient, credits, p.amount)
@@ -252,13 +279,9 @@ func (w *world) judgeMoney() {
 	w.judgeBlocks()
 	b, ends := w.readBooks(), w.bridge.Deployment
 	spent := map[common.Address]protocol.Amount{}
-	for i := range w.home.chain.Blocks {
-		for _, run := range w.home.runsIn(&w.home.chain.Blocks[i]) {
-			for _, entry := range run.Entries {
-				if len(b.credits[entry.Recipient]) > 0 {
-					spent[w.payments[entry.Recipient].sender] += entry.Amount
-				}
-			}
+	for recipient := range w.deposited() {
+		if p := w.payments[recipient]; len(b.credits[recipient]) > 0 {
+			spent[p.sender] += p.amount
 		}
 	}
 	for _, sender := range senders {

@@ -31,6 +31,8 @@ type payment struct {
 	lotSum protocol.Amount
 	// confirmations are the most that it has had on the true ledger.
 	confirmations uint64
+	// writtenOff is the destination's last block before a repair let its mint stand without a deposit.
+	writtenOff uint64
 }
 
 func (p *payment) cost() protocol.Amount {

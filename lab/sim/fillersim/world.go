@@ -53,7 +53,6 @@ type world struct {
 	load       float64                     // the chance of a deposit in each tick
 
 	isStalled bool // Nothing is delivered.
-	hasBroken bool // A reorg has been deeper than a lane waits.
 	undo      map[int][]func()
 	active    map[string]bool
 	stops     stops
