@@ -1,7 +1,7 @@
 # `make build`, `make demo` and `go test ./...` need Go alone. The other checks also need Node 20 and a C compiler, and
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
-.PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
+.PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway sim-filler fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
 .PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors
 .PHONY: contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
@@ -156,6 +156,9 @@ mutate: planted-contracts
 # These are the long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
 sim: build
 	bin/trestle-lab sim --seeds 10000
+
+sim-filler:
+	$(LAB_TEST) -timeout 0 -count 1 -run TestSample ./sim/fillersim -seeds 10000
 
 sim-gateway:
 	$(LAB_TEST) -timeout 0 -count 1 -v -run 'TestSample|Replays' ./sim/gatewaysim -seeds 10000 -replays 100
