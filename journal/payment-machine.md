@@ -7,7 +7,7 @@ The gateway had 152 of one round's 409 bugs. A payment's rules were spread over 
 
 ## The design
 
-`payment.Next(state, event)` has no I/O and no clock. It has five phases, each of which is one short function, and twelve events. Its result says what must be stored with the new state: an event, a note, or a payment that makes an erased one good.
+`payment.Next(state, event)` has no I/O and no clock. It has five phases, each of which is one short function, and thirteen events. Its result says what must be stored with the new state: an event, a note, or a payment that makes an erased one good.
 `store/advance.go` is the only code that changes a stored payment. It reads the states, calls `Next`, and derives every row from the state before and the state after.
 
 | Question | Not chosen | Chosen |
@@ -18,7 +18,9 @@ The gateway had 152 of one round's 409 bugs. A payment's rules were spread over 
 | An event that does not fit the phase | An error everywhere. Most reports are repeated after a lost commit | `ErrTooLate`, which a seal turns into a refusal of the whole plan, and which any other report passes over |
 
 A sender still chooses how long a blocked payment waits, and which queued order may claim a transfer that several could have made. Both need the ledger's view of other payments, which one payment's state does not have.
-A fill would be more of `Seen`. A payment that leaves a dry float would be one more event in the queued phase, where nothing signed can pay it.
+
+Two features have tested the design since. A fill is more of `Seen`, and one rule: a filled payment that its batch can no longer make is put in doubt, and not sent again. A dry float is one more event in the queued phase, where nothing signed can pay.
+Its hard part was the recovery, which matches a request to a ledger's payment by its speed. Matching either speed would have let a key change its speed after a loss, so such deposits are numbered in series that begin with a character of their own.
 
 ## What was deleted, and why that is safe
 

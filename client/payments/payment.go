@@ -29,6 +29,8 @@ type Request struct {
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
 	Speed     Speed              `json:"speed,omitempty" enum:"standard,fast,instant"`
+	// InstantOnly has an instant payment wait for as long as the float is short. Otherwise it goes as a deposit after ten seconds.
+	InstantOnly bool `json:"instant_only,omitempty"`
 	// FillFeeBps is the ten-thousandths of a fast payment that its filler keeps. Zero means 5.
 	FillFeeBps uint16 `json:"fill_fee_bps,omitempty"`
 	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 24,000 gas. An instant payment cannot have one.
@@ -121,6 +123,7 @@ type Payment struct {
 	Created        time.Time          `json:"created"`
 	Direction      protocol.Direction `json:"direction" enum:"deposits,payouts"`
 	Speed          Speed              `json:"speed" enum:"standard,fast,instant"`
+	AsDeposit      bool               `json:"as_deposit,omitempty"` // it was to be instant, but the float was short
 	Sender         common.Address     `json:"sender"`
 	Recipient      common.Address     `json:"recipient"`
 	Amount         protocol.Amount    `json:"amount"`

@@ -145,7 +145,7 @@ func (c *company) change(apply func()) {
 func (c *company) body(r *request) []byte {
 	asked := payments.Request{Recipient: r.To, Amount: protocol.Amount(r.Amount)}
 	if r.Instant {
-		asked.Speed = payments.Instant
+		asked.Speed, asked.InstantOnly = payments.Instant, true // The checker pairs it only with a payment from the float.
 	} else if r.IsFast {
 		asked.Speed, asked.FillFeeBps = payments.Fast, uint16(c.schedule.Scenario.Fillers.OfferedBPS())
 	}

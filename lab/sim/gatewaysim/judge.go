@@ -177,7 +177,9 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 	if payment.Route != k.route().Name {
 		w.fail(wrongAnswer, "%s is shown on the route %q", k.name, payment.Route)
 	}
-	k.id = payment.ID
+	if k.id = payment.ID; payment.AsDeposit {
+		w.reached("instant payment went as a deposit")
+	}
 	if payment.Status != k.last.Status || payment.Reason.Code != k.last.Reason.Code {
 		w.logf("%s is %s %s %s", k.name, payment.Status, payment.Reason.Code, payment.Reason.Message)
 		w.reached(strings.TrimSpace(fmt.Sprintf("shown: %s %s", payment.Status, payment.Reason.Code)))

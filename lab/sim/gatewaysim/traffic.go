@@ -86,7 +86,7 @@ func (r *route) drawPayment() (*purpose, payments.Request) {
 	request := payments.Request{Direction: protocol.Deposits}
 	dollars := pick(r.world, r.between(1, 40), r.between(1, 40), r.between(1, 40), r.between(1_001, 2_000))
 	if r.chance(0.35) {
-		request.Speed, dollars = payments.Instant, r.between(1, 40)
+		request.Speed, request.InstantOnly, dollars = payments.Instant, r.chance(0.3), r.between(1, 40)
 	} else if !r.isLean && r.chance(0.4) {
 		request.Direction = protocol.Payouts
 	} else if r.chance(0.3) { // Nobody fills it.
@@ -132,7 +132,7 @@ func (r *route) wantTwins() {
 func (r *route) wantReferenceTwice() {
 	p, request := r.drawPayment()
 	p.isOnce, request.Speed, request.LedgerReference = true, "", fmt.Sprint("invoice ", len(r.keys))
-	request.Row = r.chance(0.4)
+	request.Row, request.InstantOnly = r.chance(0.4), false
 	for range r.between(1, 2) {
 		k := r.drawFate(r.newKey(p, request))
 		time.AfterFunc(r.seconds(0, pick(r.world, 0.1, 30)), func() { r.pursue(k) })

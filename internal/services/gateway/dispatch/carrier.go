@@ -29,6 +29,8 @@ type Plan struct {
 	// Batches are to be sealed, in order. One whose payments were found already made in final blocks has IsCarried set.
 	Batches  []store.Batch
 	Verdicts []store.Verdict
+	// Dry has the Seqs of the instant payments that are to go as deposits.
+	Dry []int64
 	// Waiting says why the rest of the queue cannot go now, if it cannot.
 	Waiting payments.Reason
 }

@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/protocol"
 )
 
 const secret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="
@@ -80,4 +81,17 @@ func TestAnAnswerThatIsNoListOfDecisionsIsAnError(t *testing.T) {
 			t.Errorf("%d %q gave %v", status, body, decisions)
 		}
 	}
+}
+
+func TestTheHookIsToldThatAnInstantPaymentIsADeposit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = screenBy(func(c payments.Candidate) payments.Action {
+			if c.Direction != protocol.Deposits {
+				w.Errorf("its direction is %s", c.Direction)
+			}
+			return payments.Allow
+		})
+		w.start("a")
+		w.succeed(w.accept(instant(""))...)
+	})
 }

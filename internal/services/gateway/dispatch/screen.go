@@ -180,7 +180,7 @@ func candidatesOf(queued []store.Payment) []payments.Candidate {
 func candidateOf(p store.Payment) payments.Candidate {
 	r := p.Request
 	c := payments.Candidate{
-		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Source().Outbound(), Speed: cmp.Or(r.Speed, payments.Standard),
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Direction(), Speed: cmp.Or(r.Speed, payments.Standard),
 		Recipient: r.Recipient, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
 	}
 	if r.Order != nil {

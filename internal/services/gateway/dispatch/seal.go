@@ -264,6 +264,9 @@ func (q *sealer) plan(ctx context.Context, allowed []store.Payment) (plan Plan, 
 	if err != nil {
 		return Plan{Waiting: forNodes}, err
 	}
+	if err := q.report(ctx, store.Reports(plan.Dry, payment.FloatDry{})); err != nil {
+		return Plan{Waiting: plan.Waiting}, err
+	}
 	if q.fresh != nil { // The rest no longer wait for a reason of their own.
 		err = q.report(ctx, store.Reports(plan.leftOut(allowed), payment.Unblocked{}))
 	}

@@ -71,6 +71,8 @@ func (r *Route) validate(request payments.Request) *refusal {
 		return invalid("direction", "it must be %q or %q", protocol.Deposits, protocol.Payouts)
 	case !slices.Contains([]payments.Speed{payments.Standard, payments.Fast, payments.Instant}, request.Speed):
 		return invalid("speed", "it must be %q, %q or %q", payments.Standard, payments.Fast, payments.Instant)
+	case request.InstantOnly && request.Speed != payments.Instant:
+		return invalid("instant_only", "it applies only to an instant payment")
 	case request.Speed == payments.Fast && request.Direction != protocol.Deposits:
 		return invalid("speed", "only a deposit can be fast")
 	case request.Speed == payments.Instant && (request.Order != nil || request.Direction != protocol.Deposits):

@@ -39,6 +39,9 @@ type (
 	// Unblocked means that it only waits for its turn.
 	Unblocked struct{}
 
+	// FloatDry means that it has waited too long for the float, and that its caller would take a deposit instead.
+	FloatDry struct{}
+
 	// Unpayable means that no ledger will ever pay it. For an order, AsOf has the final block that shows this.
 	Unpayable struct {
 		Reason payments.Reason
@@ -114,6 +117,7 @@ func (Cancel) isEvent()    {}
 func (Screened) isEvent()  {}
 func (Blocked) isEvent()   {}
 func (Unblocked) isEvent() {}
+func (FloatDry) isEvent()  {}
 func (Unpayable) isEvent() {}
 func (Sealed) isEvent()    {}
 func (Seen) isEvent()      {}

@@ -65,6 +65,14 @@ func (s State) whileQueued(event Event) (Step, error) {
 		}
 		return s.wait(payments.Reason{}, time.Time{}), nil
 
+	case FloatDry:
+		if isWithheld || s.ReturnedAt != (transfer.AsOf{}) { // SECURITY: a deep reorg could still have its earlier batch pay it from the float.
+			return Step{}, ErrUnchanged
+		}
+		step := s.wait(payments.Reason{}, time.Time{})
+		step.GoesAsDeposit = true
+		return step, nil
+
 	case Unpayable:
 		// "Cancelled" would hide that another order with its reference has paid its recipient.
 		if s.Reason.Code == Cancelling && e.Reason.Code != string(client.ReferenceUsed) {

@@ -39,6 +39,8 @@ type Step struct {
 	IsNews bool
 	// NeedsNote means that no ledger shows the state, so a note must log it, or a loss of data would undo it.
 	NeedsNote bool
+	// GoesAsDeposit means that it leaves the queue of instant payments for that of deposits.
+	GoesAsDeposit bool
 	// NeedsMakingGood means that it keeps an end which a reorg has erased, and a new payment must pay its recipient.
 	NeedsMakingGood bool
 }

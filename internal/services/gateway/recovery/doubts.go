@@ -52,7 +52,7 @@ func (d *Doubt) Evidence() string {
 	}
 	const mostNamed = 10
 	switch {
-	case d.Speed == payments.Instant:
+	case d.Speed == payments.Instant && !d.AsDeposit && len(d.Like) == 0 && d.Unread == nil:
 	case d.Unread != nil:
 		text += "; cannot tell whether it was delivered: " + d.Unread.Error()
 	case len(d.Like) == 0:
@@ -157,7 +157,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 			}
 			err := looks.Wait()
 			for i := 0; i < len(some) && err == nil; i++ {
-				err = visit(some[i].Batch, of[some[i].Queue.Source()].about(some[i], shown[i]))
+				err = visit(some[i].Batch, of[some[i].Queue.Source()].about(some[i], shown[i], &of[protocol.Ashgrove]))
 			}
 			if err != nil {
 				return err
@@ -192,7 +192,7 @@ func look(ctx context.Context, tracker *following.Tracker, one store.Doubted) (m
 	return bySeq, err
 }
 
-func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress) []Doubt {
+func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress, home *evidence) []Doubt {
 	// A batch without a link was sealed after a cut, which has shut out whatever was signed for its payments.
 	mayRun := e.undecided == 0 || one.Link != reading.Link{} && (e.undecided <= one.Number || !one.IsCarried)
 	doubts := make([]Doubt, len(one.Members))
@@ -210,6 +210,8 @@ func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress)
 		}
 		if one.Queue != store.Instant {
 			d.Like, d.Unread = e.orphans.Like(one.Queue, &one.Members[i]), e.unread
+		} else if one.Members[i].Ref == (common.Hash{}) { // The database has lost whether it went as a deposit.
+			d.Like, d.Unread = home.orphans.Like(store.Deposits, &one.Members[i]), home.unread
 		}
 	}
 	return doubts

@@ -86,7 +86,7 @@ func isUnsent(p payments.Payment, found store.Finding) bool {
 // doubtEarlier is for the unsent payments from before NewSince, any of which may be an orphan of a repair whose logs are gone.
 func (c Config) doubtEarlier(ctx context.Context, say func(string, ...any)) error {
 	return c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		if !isUnsent(p, found) || p.Speed == payments.Instant || !p.Created.Before(c.NewSince) {
+		if !isUnsent(p, found) || !p.Created.Before(c.NewSince) {
 			return nil
 		}
 		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)

@@ -116,7 +116,7 @@ func (d *Doubt) settlement(seq int64, queue store.Queue, decision payment.Decisi
 	s.again = store.Payment{Key: s.decided.NextKey, Queue: queue, Request: payments.Request{
 		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
-	if d.Speed == payments.Fast { // Nobody would gain from a filler's fee by now.
+	if d.Speed == payments.Fast || d.Speed == payments.Instant && queue != store.Instant { // It is too late for speed to matter.
 		s.again.Request.Speed = payments.Standard
 	}
 	s.step, s.err = payment.Next(payment.State{Progress: d.Progress, IsOrder: d.Sponsored}, s.decided)

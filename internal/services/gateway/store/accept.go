@@ -240,7 +240,7 @@ func isSame(a, b Payment) bool {
 
 // canonical is a request as parsed values, with the defaults that it may leave out.
 func (p Payment) canonical() []byte {
-	p.Request.Direction = cmp.Or(p.Request.Direction, p.Queue.direction())
+	p.Request.Direction = cmp.Or(p.Request.Direction, p.Queue.Direction())
 	p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
 	p.Request.Row = false // A payroll that was begun on contracts without rows must meet its payments.
 	return encode(requestFormat, &p.Request)

@@ -123,7 +123,7 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 		delete(states, r.Seq)
 		steps = append(steps, transition{r.Seq, was.Progress, step})
 	}
-	t.savePlaces(b.Number, steps)
+	t.savePlaces(b, steps)
 	t.saveDoubts(steps)
 	return left, t.saveNews(b.Number, steps)
 }
@@ -138,9 +138,10 @@ func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, e
 	for _, r := range reports {
 		at := t.slot(r.Seq)
 		s := payment.State{Progress: payments.Progress{Status: statuses[at.stage]}, IsOrder: at.queue.IsSponsored(), LostUpTo: t.state.CutBlocks[at.queue.Source()]}
-		_, isJoining := r.Event.(payment.Sealed)
+		sealed, isJoining := r.Event.(payment.Sealed)
 		switch {
-		case at.stage == vacant, isJoining && (at.batch != NoBatch || at.queue != b.Queue), !isJoining && at.batch != b.Number:
+		// SECURITY: a payment is in one queue, so it is never sent both ways. Only a ledger's own record of it can overrule that.
+		case at.stage == vacant, isJoining && (at.batch != NoBatch || at.queue != b.Queue && !sealed.HasTag), !isJoining && at.batch != b.Number:
 			continue
 		case at.batch != NoBatch:
 			s.Progress = members[r.Seq].Progress
@@ -148,7 +149,7 @@ func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, e
 			judged = append(judged, r.Seq)
 		}
 		switch r.Event.(type) {
-		case payment.Cancel, payment.Screened, payment.Unpayable, payment.Recalled:
+		case payment.Cancel, payment.Screened, payment.FloatDry, payment.Unpayable, payment.Recalled:
 			mayEnd = append(mayEnd, r.Seq)
 		}
 		states[r.Seq] = s
@@ -173,20 +174,22 @@ func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, e
 }
 
 // savePlaces stores the slots of some payments, and the verdicts of those that are deferred or given up.
-func (t *session) savePlaces(batch int64, steps []transition) {
+func (t *session) savePlaces(b *Batch, steps []transition) {
 	var rows []row
 	var cleared []int64
 	for i := range steps {
 		s := &steps[i]
-		from, to, in, due := t.slot(s.seq), stageOf(s.Status), batch, int64(0)
-		if !payment.IsInBatch(s.Status) {
-			in = NoBatch
+		from, to, due := t.slot(s.seq), t.slot(s.seq), int64(0)
+		switch to.stage, to.batch = stageOf(s.Status), NoBatch; {
+		case payment.IsInBatch(s.Status):
+			to.batch, to.queue = b.Number, b.Queue
+		case s.GoesAsDeposit:
+			to.queue = Deposits
+		case !s.Due.IsZero():
+			to.stage, due = deferred, max(s.Due.UnixMicro(), 1)
 		}
-		if !s.Due.IsZero() {
-			to, due = deferred, max(s.Due.UnixMicro(), 1)
-		}
-		if t.move(s.seq, to, in); to.hasVerdict() {
-			rows = append(rows, row{[]int64{s.seq, due, int64(from.queue)}, encodeRow(reasonFormat, &s.Reason)})
+		if t.setSlot(s.seq, to); to.stage.hasVerdict() {
+			rows = append(rows, row{[]int64{s.seq, due, int64(to.queue)}, encodeRow(reasonFormat, &s.Reason)})
 		} else if from.stage.hasVerdict() {
 			cleared = append(cleared, s.seq)
 		}

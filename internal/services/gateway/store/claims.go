@@ -54,7 +54,7 @@ type claimants map[claim][]Payment
 func (all claimants) rivalsOf(p Payment, own claim) (rivals []Payment) {
 	for _, contested := range own.contested(p.Queue) {
 		for _, other := range all[contested] {
-			if other.ID != p.ID && (contested == own || other.Queue.direction() == p.Queue.direction()) {
+			if other.ID != p.ID && (contested == own || other.Queue.Direction() == p.Queue.Direction()) {
 				rivals = append(rivals, other)
 			}
 		}

@@ -61,7 +61,7 @@ func requestFormat(c *coder, r *payments.Request) {
 	text(c, &r.LedgerReference)
 	optional(c, &r.Order, orderFormat)
 	hasFee := r.FillFeeBps != 0
-	if c.flag(&r.ContractAccount, &r.Row, &hasFee); hasFee {
+	if c.flag(&r.ContractAccount, &r.Row, &hasFee, &r.InstantOnly); hasFee {
 		number(c, &r.FillFeeBps)
 	}
 	text(c, &r.Reference)

@@ -32,10 +32,26 @@ type Found struct {
 	Block uint64
 }
 
+// InstantMark begins the series of the deposits that were asked for as instant payments. No other series of the treasury has that character.
+const InstantMark = '0'
+
+func wasInstant(ref common.Hash) bool {
+	series, _, isNumbered := protocol.SplitRef(ref)
+	return isNumbered && series[0] == InstantMark
+}
+
+// sentIn is the queue whose batch has made it, which may not be that of its request.
+func (f Found) sentIn() Queue {
+	if f.Queue == Instant && wasInstant(f.Ref) {
+		return Deposits
+	}
+	return f.Queue
+}
+
 // FoundOf returns a payment of the treasury's chain on a ledger as a Found.
 func FoundOf(side protocol.Side, p reads.TaggedPayment) Found {
 	queue := Deposits
-	if p.Instant {
+	if p.Instant || wasInstant(p.Ref) {
 		queue = Instant
 	} else if side == protocol.Brindle {
 		queue = Burns
@@ -126,7 +142,7 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
 		c.takeAsRetry(isCertain)
 	case isCertain:
-		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Queue.Source().Title(), f.Block)
+		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.sentIn().Source().Title(), f.Block)
 	default:
 		c.Refusal = f.doubt()
 	}
@@ -144,7 +160,7 @@ func (p Payment) errRespelled() error {
 // doubt refuses a key that has the tag of a payment without a tail.
 func (f Found) doubt() error {
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
-		ErrConflict, f.Amount, f.Recipient, f.Queue.Source().Title(), f.Block)
+		ErrConflict, f.Amount, f.Recipient, f.sentIn().Source().Title(), f.Block)
 }
 
 func (p Payment) respelled() Payment {
@@ -282,9 +298,9 @@ func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, re
 		}
 		found[f.Tag] = slices.DeleteFunc(found[f.Tag], func(other Found) bool { return other == f })
 		t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1) AND ref = $2", f.places(), shortOfText(string(f.Ref[:])))
-		i := slices.IndexFunc(batches, func(b Batch) bool { return b.Queue == f.Queue && b.After == f.Block-1 })
+		i := slices.IndexFunc(batches, func(b Batch) bool { return b.Queue == f.sentIn() && b.After == f.Block-1 })
 		if i < 0 {
-			i, batches = len(batches), append(batches, Batch{Queue: f.Queue, After: f.Block - 1, IsCarried: true})
+			i, batches = len(batches), append(batches, Batch{Queue: f.sentIn(), After: f.Block - 1, IsCarried: true})
 		}
 		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref}
 		batches[i].Members = append(batches[i].Members, member)

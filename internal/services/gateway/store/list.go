@@ -118,7 +118,7 @@ func (t *session) addEnding(f Filter, within span, seqs []int64, next int64) ([]
 		next = held[len(held)-1]
 	}
 	seqs = append(seqs, slices.DeleteFunc(held, func(seq int64) bool {
-		return !t.slot(seq).stage.isUnpaid() || f.Direction != "" && f.Direction != t.slot(seq).queue.direction()
+		return !t.slot(seq).stage.isUnpaid() || f.Direction != "" && f.Direction != t.slot(seq).queue.Direction()
 	})...)
 	slices.SortFunc(seqs, f.compare)
 	return slices.DeleteFunc(seqs, func(seq int64) bool { return next != 0 && f.compare(seq, next) > 0 }), next, nil
@@ -136,7 +136,7 @@ func (f Filter) compare(a, b int64) int {
 func (f Filter) kinds() (kinds int64) {
 	for at := queued; at <= cancelled; at++ {
 		for _, queue := range Queues {
-			if (f.Status == "" || f.Status == statuses[at]) && (f.Direction == "" || f.Direction == queue.direction()) {
+			if (f.Status == "" || f.Status == statuses[at]) && (f.Direction == "" || f.Direction == queue.Direction()) {
 				kinds |= kind(at, queue)
 			}
 		}

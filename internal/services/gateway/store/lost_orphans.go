@@ -87,6 +87,9 @@ func (s *Store) SaveLostOrphans(ctx context.Context, lost []Found, areAll bool) 
 
 // keyless is a likeness as a repair shows it.
 func (l Likeness) keyless() Likeness {
+	if l.Queue == Instant { // It may have gone as a deposit.
+		l.Queue = Deposits
+	}
 	return Likeness{Queue: l.Queue, Recipient: l.Recipient, Amount: l.Amount}
 }
 
@@ -112,7 +115,7 @@ func lostOrphansLike[P interface{ likeness() Likeness }](t *session, of ...P) (l
 
 // doubt refuses a payment of the treasury that is like a lost orphan.
 func (lost lostOrphans) doubt(p Payment) error {
-	if len(lost) == 0 || p.IsRefill {
+	if len(lost) == 0 || p.IsRefill || p.Request.InstantOnly {
 		return nil
 	}
 	tx, isLike := lost[p.likeness().keyless()]
@@ -120,7 +123,7 @@ func (lost lostOrphans) doubt(p Payment) error {
 		return nil
 	}
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s transaction %v, which a deep reorg and a loss of data have erased; "+
-		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, p.Queue.Source().Other().Title(), tx, NewSinceAdvice)
+		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, p.Queue.Direction().Destination().Title(), tx, NewSinceAdvice)
 }
 
 // check passes a candidate that would not be sent, since the ledger or its note shows how it ended.

@@ -56,7 +56,7 @@ func (t *session) lostTexts(candidates []*candidate) (lostTexts, error) {
 // check refuses a ledger reference that a lost payment has used on the same ledger, or in the same direction.
 func (all lostTexts) check(c *candidate) error {
 	isRival := func(f Found) bool {
-		return f.Queue.Source() == c.Queue.Source() || f.Queue.direction() == c.Queue.direction()
+		return f.Queue.Source() == c.Queue.Source() || f.Queue.Direction() == c.Queue.Direction()
 	}
 	if !c.isRecalled && c.Request.LedgerReference != "" && slices.ContainsFunc(all[c.claim.ref], isRival) {
 		return errLostRival

@@ -37,7 +37,7 @@ func (t *session) askForNotes(seqs []int64) {
 
 // textMark is 8 bytes of a hash of a payment's direction and ledger reference.
 func (p Payment) textMark() []byte {
-	sum := sha256.Sum256([]byte(string(p.Queue.direction()) + " " + p.Request.LedgerReference))
+	sum := sha256.Sum256([]byte(string(p.Queue.Direction()) + " " + p.Request.LedgerReference))
 	return sum[:8]
 }
 

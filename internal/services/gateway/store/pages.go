@@ -105,7 +105,7 @@ func (t *session) queuePages(found *[]*page, where string, args ...any) {
 	}, "SELECT number, created, ended, slots FROM gateway_pages WHERE "+where, args...)
 }
 
-// loadSlots must come before slot and move.
+// loadSlots must come before slot and setSlot.
 func (t *session) loadSlots(seqs ...int64) error {
 	t.queueSlots(seqs)
 	return t.flush()
@@ -130,12 +130,6 @@ func (t *session) slot(seq int64) slot {
 	return slot{}
 }
 
-func (t *session) move(seq int64, to stage, batch int64) {
-	s := t.slot(seq)
-	s.stage, s.batch = to, batch
-	t.setSlot(seq, s)
-}
-
 // setSlot is the only way in which a slot changes, so the tallies always agree with the pages.
 func (t *session) setSlot(seq int64, s slot) {
 	p := t.pages[seq/pageSize]
@@ -148,7 +142,7 @@ func (t *session) setSlot(seq int64, s slot) {
 		if queue.Queued == queue.Deferred || p.number < queue.FirstPage {
 			queue.FirstPage = p.number
 		}
-		if old.stage > queued {
+		if old.stage > queued || old.stage == queued && old.queue != s.queue {
 			queue.Returned = max(queue.Returned, seq)
 		}
 	}

@@ -121,20 +121,23 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		return nil, err
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
+		waiting := t.state.Queues[t.slot(p.Seq).queue].Waiting
 		if member, isBatched := members[p.Seq]; isBatched {
-			if why := t.state.Queues[p.Queue].Waiting; member.Progress.Status == payments.Sending && (why.Code == payment.LedgerBusy || why.Code == payment.LedgerUnreachable) {
-				member.Progress.Reason = cmp.Or(member.Progress.Reason, why)
+			if member.Progress.Status == payments.Sending && (waiting.Code == payment.LedgerBusy || waiting.Code == payment.LedgerUnreachable) {
+				member.Progress.Reason = cmp.Or(member.Progress.Reason, waiting)
 			}
 			return t.store.present(p, member.Ref, member.Progress)
 		}
 		at := t.slot(p.Seq).stage
 		progress := payments.Progress{Status: statuses[at], Reason: verdicts[p.Seq].Reason}
 		if at == queued {
-			progress.Reason = t.state.Queues[p.Queue].Waiting
+			progress.Reason = waiting
 		} else if code := progress.Reason.Code; at == cancelled && code != payment.InDoubt && code != payment.Settled {
 			progress.Reason = payments.Reason{}
 		}
-		return t.store.present(p, t.store.claimOf(p).ref, progress)
+		shown := t.store.present(p, t.store.claimOf(p).ref, progress)
+		shown.AsDeposit = t.slot(p.Seq).queue != p.Queue
+		return shown
 	}), nil
 }
 
@@ -142,7 +145,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) payments.Payment {
 	shown := payments.Payment{
 		Account: p.Account, Route: s.route.Name,
-		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.direction(), Speed: payments.Standard,
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Direction(), Speed: payments.Standard,
 		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
 		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
 	}
@@ -153,7 +156,7 @@ func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) 
 		shown.Sender, shown.Recipient, shown.Sponsored = order.From, order.To, true
 	}
 	if p.Queue == Instant {
-		shown.Speed = payments.Instant
+		shown.Speed, shown.AsDeposit = payments.Instant, wasInstant(ref)
 	} else if p.Request.Speed == payments.Fast {
 		shown.Speed = payments.Fast
 	}
@@ -167,7 +170,8 @@ func (p Payment) amount() protocol.Amount {
 	return p.Request.Amount
 }
 
-func (r Queue) direction() protocol.Direction {
+// Direction is that of the queue's payments, as their callers see it.
+func (r Queue) Direction() protocol.Direction {
 	if r == Burns || r == SponsoredBurns {
 		return protocol.Payouts
 	}

@@ -28,6 +28,8 @@ const (
 	// A payment that cannot go now stays out of the way of the others for as long again as it has waited, within these bounds.
 	// An empty treasury would otherwise keep the leader busy with judging its whole queue.
 	leastDeferral, mostDeferral = 10 * time.Second, time.Minute
+	// floatPatience is how long an instant payment waits for the float before it goes as a deposit.
+	floatPatience = 10 * time.Second
 	// stalledAfter is how long sending may fail before payments stay in their queue, where they show why and can be cancelled.
 	stalledAfter = 5 * time.Second
 )
@@ -36,7 +38,7 @@ const (
 const CannotSend = "cannot_send"
 
 var (
-	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills, or go as deposits after 10 s."}
 	forChain    = payments.Reason{Code: "ledger_busy", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
 	forOwnBatch = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
 	forSending  = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
@@ -52,9 +54,16 @@ type carrier struct {
 	repairedAt atomic.Uint64
 	// held has the Seqs of the payments that release keeps from their queue.
 	held sync.Map
-	// next has a series for each lane, and a last one for instant payments.
+	// next has each series in use.
 	// SECURITY: they are random, and last for one term. So no number is used twice, whatever the database has lost.
-	next [protocol.Lanes + 1]transfer.Numbered
+	next map[seriesFor]transfer.Numbered
+}
+
+// seriesFor is what the payments of one series share. Numbers cost least gas if they are consecutive in their lane.
+type seriesFor struct {
+	lane int
+	// asked is the queue of their requests.
+	asked store.Queue
 }
 
 // Queues implements dispatch.Carrier.
@@ -86,37 +95,41 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	if c.isStalled.Load() {
 		return dispatch.Plan{Waiting: forSending}, nil
 	}
-	var kinds []store.Terms
-	members := map[store.Terms][]store.Member{}
+	type kind struct {
+		terms store.Terms
+		asked store.Queue
+	}
+	var kinds []kind
+	members := map[kind][]store.Member{}
 	for i, verdict := range checked.Verdicts {
 		switch p := &queued[i]; {
 		case payment.IsWithheld(p.Deferral) && verdict.Use == nil: // Its reference has not made it.
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: p.Deferral})
 		case verdict.Err != nil:
-			c.setAside(&plan, p, verdict, checked.Final)
+			c.setAside(&plan, queue, p, verdict, checked.Final)
 		default:
-			terms := store.Terms{FillFeeBps: orders[i].FillFeeBps, AreRows: orders[i].IsRow}
-			if members[terms] == nil {
-				kinds = append(kinds, terms)
+			of := kind{store.Terms{FillFeeBps: orders[i].FillFeeBps, AreRows: orders[i].IsRow}, p.Queue}
+			if members[of] == nil {
+				kinds = append(kinds, of)
 			}
-			members[terms] = append(members[terms], c.memberOf(p, orders[i].Debit()))
+			members[of] = append(members[of], c.memberOf(p, orders[i].Debit()))
 		}
 	}
 	previous := c.chain.End()
-	for _, terms := range kinds {
-		rest, payable := members[terms], make([]sending.LinkedOrder, len(members[terms]))
+	for _, of := range kinds {
+		rest, payable := members[of], make([]sending.LinkedOrder, len(members[of]))
 		for i := range rest {
 			if rest[i].Ref == (common.Hash{}) {
-				rest[i].Ref = reading.Reference{Numbered: c.nextNumber(queue, checked.Limits.LaneOf(rest[i].Amount))}.Ref()
+				rest[i].Ref = reading.Reference{Numbered: c.nextNumber(queue, seriesFor{checked.Limits.LaneOf(rest[i].Amount), of.asked})}.Ref()
 			}
 			payable[i] = orderOf(&rest[i])
 		}
 		for len(rest) > 0 {
 			size, link := checked.Fit(payable, options.Instant), reading.NewLink(previous)
-			if terms.AreRows { // Each takes about twice the gas of a text.
+			if of.terms.AreRows { // Each takes about twice the gas of a text.
 				size = min(max(checked.Fit(slices.Repeat(payable[:size], 2), false)/2, 1), sending.MaxRows)
 			}
-			plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Terms: terms, Link: link, After: checked.Final, Members: rest[:size:size]})
+			plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Terms: of.terms, Link: link, After: checked.Final, Members: rest[:size:size]})
 			previous, payable, rest = link.Hash(), payable[size:], rest[size:]
 		}
 	}
@@ -133,18 +146,20 @@ func (c *carrier) orderFor(p *store.Payment) client.Order {
 func (c *carrier) EndPlan() { c.chain.EndPlan() }
 
 // setAside deals with a payment that cannot be sent.
-func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict, final uint64) {
+func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Payment, verdict client.Verdict, final uint64) {
 	var until time.Time
 	switch use := verdict.Use; {
-	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant && p.Request.Amount > c.config.Float:
+	case verdict.Obstacle == sending.FundsShort && queue == store.Instant && p.Request.Amount > c.config.Float:
 		verdict = client.Verdict{Obstacle: client.AmountOutOfRange, Err: fmt.Errorf("%s is more than the whole float, %s", p.Request.Amount, c.config.Float)}
-	case verdict.Obstacle == sending.FundsShort && p.Queue == store.Instant:
-		plan.Waiting = forFloat
+	case verdict.Obstacle == sending.FundsShort && queue == store.Instant:
+		if plan.Waiting = forFloat; !p.Request.InstantOnly && time.Since(p.Created) >= floatPatience {
+			plan.Dry = append(plan.Dry, p.Seq)
+		}
 		return
 	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, use != nil && !use.Final, verdict.Payer.Block > final:
 		until = deferral(p)
-	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), p.Queue == store.Instant):
-		made := store.Batch{Queue: p.Queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
+	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), queue == store.Instant):
+		made := store.Batch{Queue: queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
 		return
 	}
@@ -170,15 +185,18 @@ func (t *Treasury) isMadeBy(paid *client.Payment, order client.Order, isInstant 
 	return t.config.Client.Pays(&crossing, order)
 }
 
-func (c *carrier) nextNumber(queue store.Queue, lane int) transfer.Numbered {
+func (c *carrier) nextNumber(queue store.Queue, kind seriesFor) transfer.Numbered {
 	if queue == store.Instant {
-		lane = protocol.Lanes
+		kind.lane = 0
 	}
-	next := &c.next[lane]
+	next := c.next[kind]
 	if next.Number++; next.Series == "" {
-		next.Series = rand.Text()[:len(protocol.Series{})]
+		if next.Series = rand.Text()[:len(protocol.Series{})]; kind.asked != queue {
+			next.Series = string(store.InstantMark) + next.Series[1:]
+		}
 	}
-	return *next
+	c.next[kind] = next
+	return next
 }
 
 // memberOf leaves the Ref zero if the payment has no ledger reference.

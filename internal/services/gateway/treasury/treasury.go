@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Config is what a Treasury works with.
@@ -54,7 +55,7 @@ func (t *Treasury) Carriers(term context.Context, room *sending.SharedRoom) ([]d
 		if err != nil {
 			return nil, err
 		}
-		both[side] = &carrier{Treasury: t, side: side, chain: t.config.Client.NewChain(t.config.Key, side, end)}
+		both[side] = &carrier{Treasury: t, side: side, next: map[seriesFor]transfer.Numbered{}, chain: t.config.Client.NewChain(t.config.Key, side, end)}
 	}
 	both[protocol.Ashgrove].chain.Share(room)
 	for _, c := range both {

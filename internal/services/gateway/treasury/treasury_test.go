@@ -101,6 +101,7 @@ func TestInstantPaymentsWaitInOrderForTheFloatWhileOthersGoOn(t *testing.T) {
 		large, small := some("large", 2, store.Instant, shop, 700*dollar), some("small", 1, store.Instant, shop, 50*dollar)
 		deposit, burn := some("other", 1, store.Deposits, suspect, dollar), some("other", 1, store.Burns, suspect, dollar)
 		overFloat := some("over", 1, store.Instant, shop, 2*float) // The float may have been lowered since it was accepted.
+		large[1].Request.InstantOnly, small[0].Request.InstantOnly = true, true
 		p.Accept(slices.Concat(overFloat, large, small, deposit, burn)...)
 
 		p.Await(payments.Failed, "amount_out_of_range", overFloat...)
