@@ -417,6 +417,7 @@ export interface components {
             /** Format: int32 */
             fill_fee_bps?: number;
             idempotency_key: string;
+            instant_only?: boolean;
             ledger_reference?: string;
             metadata?: {
                 [key: string]: string;
@@ -479,6 +480,7 @@ export interface components {
         Payment: {
             account?: string;
             amount: string;
+            as_deposit?: boolean;
             as_of?: components["schemas"]["AsOf"];
             /** Format: date-time */
             created: string;
@@ -536,6 +538,7 @@ export interface components {
             direction?: "deposits" | "payouts";
             /** Format: int32 */
             fill_fee_bps?: number;
+            instant_only?: boolean;
             ledger_reference?: string;
             metadata?: {
                 [key: string]: string;
