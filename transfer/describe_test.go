@@ -121,6 +121,13 @@ func TestATransactionThatPaidNothingNeverSaysThatItsOrderIsUnpaid(t *testing.T) 
 	}
 }
 
+func TestARepaymentShowsThatTheRecipientWasPaid(t *testing.T) {
+	repaid := Transfer{Stage: Repaid, Amount: 100, Offer: &Offer{Fee: 1}, Destination: new(Tx)}
+	if amount, _ := repaid.Credit(); amount != 99 || !repaid.Spendable() || !strings.Contains(repaid.Explain(protocol.Deployment{}), "A filler paid") {
+		t.Errorf("without its fill, it credits %s: %s", amount, repaid.Explain(protocol.Deployment{}))
+	}
+}
+
 func TestIDsHaveOneSpelling(t *testing.T) {
 	if id, err := ParseID("payouts/2/17"); err != nil || id != (ID{Direction: protocol.Payouts, Lane: 2, Number: 17}) {
 		t.Errorf("got %v, %v", id, err)

@@ -103,6 +103,8 @@ func (t Transfer) explainStage(names ledgers) string {
 		return fmt.Sprintf(failureClaim+retryAdvice, source)
 	case Minted:
 		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
+	case Repaid:
+		return fmt.Sprintf("A filler paid %s on %s, and the deposit has repaid it. The nodes have not shown the fill's transaction.", t.Recipient, destination)
 	case Released:
 		if t.PaidOut != nil {
 			return fmt.Sprintf("The bridge is winding down, so %s was paid to %s on %s, for a claim of %s.", *t.PaidOut, t.Recipient, destination, t.Amount)

@@ -209,6 +209,8 @@ func (t Transfer) Credit() (protocol.Amount, *Tx) {
 	switch {
 	case t.Fill != nil:
 		return t.Fill.Received, &t.Fill.Tx
+	case t.Stage == Repaid: // The fill's log is missing, and the repayment proves it.
+		return t.Amount - t.Offer.Fee, t.Destination
 	case t.Stage == Arrived:
 		return t.Onward.Deposit.Credit()
 	case t.Stage == Released && t.PaidOut != nil:
