@@ -16,3 +16,5 @@ Its caller pays under a new key, and the refused request comes again, against th
 **Way out.** Replicate synchronously. After a loss, do not send refused requests again.
 
 **Second reading.** The test shows the bug. The attempt is real, since it shrank the window, and that held under reorgs. The reasons against the two designs are costs, and neither was measured. The first design's last objection would go if a refusal said which request it first answered. So this can be fixed, and should be. A gateway on SQLite has no standby, so only the second way out is open to it.
+
+**With arrivals.** [The new way in](../gateway-way-in.md) does not change this. A refusal is still answered once the database has it, and its note still follows.

@@ -18,3 +18,6 @@ Test: go test ./internal/services/gateway/store -run TestAnOlderPageOfAFileRepea
 | Bytes | 304 | 331 |
 
 **What stays.** A disk that drops the writes of both records and keeps later ones is still not noticed, nor is an older version of every other kind of page. Only a tree of hashes over the whole file could show those, and none was built.
+
+**Requiring `data_checksums` would not help.** They catch a page whose bytes have changed on disk. They pass an older version of a page, which is this bug, and also a page of zeros, a file that was cut short, and damage in memory before the sum is made.
+The gateway's own checksums and second records already cover the rows that decide a payment. So a requirement would stop every gateway whose servers lack them, and close nothing here. `init` turns them on, and the doctor warns.

@@ -1,10 +1,14 @@
-Status: open
-Test: go test ./internal/services/gateway/store -run TestAHiddenEventIsMissed
+Status: fixed
+Test: go test ./internal/services/gateway/store -run 'TestAHiddenEventIsMissed|TestHiddenEntriesAndDeferralsAreMissed'
 
-# On PostgreSQL, a page of zeros among events, statements' entries or deferrals goes unnoticed
+# On PostgreSQL, a page of zeros among events, statements' entries or deferrals went unnoticed
 
-**Found by** the same test as [warder-6](warder-6.md). PostgreSQL takes a page of zeros for an empty one, even with `data_checksums`. Only the newest event is compared with the state, so readers and webhooks skip the hidden ones.
-By reading, a statement then lacks the hidden entries, and a deferred payment whose row is hidden stays queued. No key pays twice. SQLite's checksums notice such a page.
+**Found by** the same test as [warder-6](warder-6.md). PostgreSQL takes a page of zeros for an empty one, even with `data_checksums`. Only the newest event was compared with the state, so readers and webhooks skipped the hidden ones.
+A statement lacked the hidden entries, and a deferred payment whose row was hidden stayed queued. No key paid twice.
 
-**Left to try.** No fix has been built. Each row of events could name the number of the one before it, and the state's tally of deferred payments could be compared with their rows.
-A scan of the tables for pages of zeros would cover them all, but needs `pageinspect`, and a crash can leave such pages in a sound database.
+**Fix.** Each row of events or entries names the one before it, and a reader that finds a gap stops the gateway. Pruning compares the tally of deferred payments with their rows.
+
+**Test.** The first was an expected failure before the fix.
+
+**What stays.** Rows from before schema 13 name none. A statement does not miss a hidden batch that was sealed over six hours before its period, nor a hidden row of costs.
+A hidden row of the accounts' index of events is not missed either, though webhooks do not use it. A hidden arrival, which lives for under a second, is missed only when its key is repeated or looked up by that key.

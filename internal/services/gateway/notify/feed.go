@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -27,6 +29,7 @@ type hook struct {
 	db                     *store.DB
 	events                 *stream
 	log                    *slog.Logger
+	warning                *rate.Sometimes // shared by all
 }
 
 func (h *hook) run(ctx context.Context) {
@@ -36,7 +39,7 @@ func (h *hook) run(ctx context.Context) {
 			err = h.takeTurn(ctx, feed)
 		}
 		if !errors.Is(err, store.ErrNotLeader) && ctx.Err() == nil {
-			h.log.Warn("a webhook waits for the database", "webhook", h.name, "error", err)
+			h.warning.Do(func() { h.log.Warn("webhooks wait for the database", "error", err) })
 		}
 	}
 }

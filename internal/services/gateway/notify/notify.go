@@ -44,6 +44,7 @@ func New(db *store.DB, configs []Config, replica string, log *slog.Logger, regis
 	n := &Notifier{db: db, log: log, warning: rate.Sometimes{Interval: reportEvery}, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "trestle_gateway_unlisted_webhook_lag_seconds", Help: "The age of the oldest event that is kept for a webhook which this replica does not list.",
 	}, []string{"webhook"})}
+	warning := &rate.Sometimes{Interval: 10 * time.Second}
 	events := &stream{read: db.Events, reading: make(chan struct{}, 1)}
 	// However many webhooks have a backlog, they leave half of the cores to the payments.
 	cores := webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))
@@ -53,7 +54,7 @@ func New(db *store.DB, configs []Config, replica string, log *slog.Logger, regis
 			return nil, err
 		}
 		sender.Cores = cores
-		n.hooks = append(n.hooks, &hook{name: config.Name, account: config.Account, replica: replica, sender: sender, db: db, events: events, log: log})
+		n.hooks = append(n.hooks, &hook{name: config.Name, account: config.Account, replica: replica, sender: sender, db: db, events: events, log: log, warning: warning})
 	}
 	return n, nil
 }

@@ -129,6 +129,9 @@ func TestNoTransactionReadsTheDeadRowsThatABackupKeeps(t *testing.T) {
 	defer backup.Close(t.Context())
 	ok(backup.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
 	feed := ok(f.LeaseFeed(t.Context(), "books", "replica", time.Minute))
+	f.deposits(-1, -1)
+	f.seal(Deposits, 1)
+	ok(watcher.Exec(t.Context(), "ANALYZE")) // Plans are then made for tables of one row.
 	const rounds = 40
 	for n := range rounds {
 		f.deposits(n*pageSize, (n+1)*pageSize-1)

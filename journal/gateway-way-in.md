@@ -1,0 +1,73 @@
+# A way in without a lock, for several routes and accounts
+
+## The problem
+
+At 47ddc915 every write took one lock and replaced one JSON row. A third replica added nothing, and a database 10 ms away gave a p99 of 3 s.
+Each API key that had paid that day was in the row, and so was each webhook. The queue was read from its first page, past every dead row that a backup kept.
+Routes and accounts were to be added to that.
+
+## Accepting
+
+Everything behind the way in relies on dense Seqs in the order of arrival: pages, cursors, notes, and the leader's check of its history.
+
+| Option | Why, or why not |
+| --- | --- |
+| Keep the lock, and hold it only inside the server | It is still one lock, and an index page that is not cached is read under it |
+| A sequence, or a block of Seqs for each replica | Seqs get gaps and appear out of order, which all of those would have to learn |
+| A lock for each key | A group of 1,000 overflows PostgreSQL's table of locks, and with stripes any two groups collide. A frozen replica would also hold the very keys that its callers repeat elsewhere |
+| **Decide on a snapshot, let constraints refuse a race, and store the group as one arrival** | Chosen. It takes two round trips, and nothing waits for a replica while that thinks |
+
+Only the last was built. The next write that holds the route's lock gives the arrivals their Seqs, so the rest of the store sees what it saw before. SQLite runs the same code, so the simulation covers it.
+The price is that a payment's bytes are written twice, and that a route's payment rows are still inserted by one writer at a time, behind the acknowledgement.
+
+Four things that the lock had given for nothing each needed a guard. `TestACommitFailsIfAnotherHasChangedWhatItReliedOn` stages each race.
+
+- **A key** is won by inserting its second record. A key in quotes also writes to the row of its bare spelling.
+- **A reference** has a hold while it is in an arrival. After that, the commit looks for a payment above its snapshot's last Seq.
+- **A limit** is a row for each API key and day, which the commit raises only if the sum stays within it.
+- **A recovery** must not be overtaken by a frozen replica. Going stale changes every receipt, and a commit fails if its own has changed.
+
+Two more followed. After a crash, arrivals can be taken in again in another order with the same payment last, so each payment has a stamp of the write that gave it its Seq.
+And a payment's time is acknowledged before its place is known, so lists by time allow for the longest lag that there has been.
+
+Receipts moved from the state to a row for each process. [The rule](noticing-a-loss.md) is the same, and nothing is dropped from them any more.
+
+## Routes
+
+A column for the route would have needed a bound in every range query, and a new index on tables of any size. So each route has its own tables, and a session renames them.
+The SQL did not change, and schema 12's tables are route 0's as they stand. Keys, refusals, limits and webhooks are shared.
+
+Events need one order. Their numbers are drawn inside the server, under a lock that lasts from a commit's last statements to its end. A lock held across a round trip would have tied all routes to the slowest.
+
+**What this gives up.** After a loss of data, a route's lost keys are unknown until it has been recovered. If another route is open meanwhile, a request that reuses such a key there is paid.
+It is a different request, which should have got a conflict. `recover` reads every route before it opens any, so this needs an operator who leaves a route out.
+
+## Accounts
+
+An account's name is hashed into its keys' IDs, so tags, notes, stubs and refusals needed no change. Slots and rows of events have 21 bits of the name's hash, and an index says which rows of events have each.
+Without that index, an idle account would scan everyone's events at each poll. Lists have a cursor that can pass over others' payments, so they only filter pages.
+
+## Dead rows
+
+A row that changes often gets a new key each time, so that a reader finds the newest at once. Arrivals are numbered by their transactions, and the state has the number below which all have ended. Each queue remembers its first page.
+
+**The first version was worse than the old one:** with a snapshot held, PostgreSQL went from 0.86 to 2.18 cores in 204 s. It had planned `max(version)` and three joins while their tables had one row, and those plans read every dead version:
+749 index entries for each receipt after 36 s. With `ORDER BY … LIMIT 1`, and a statement for each row in place of each join, that is 1.
+
+Deferred payments and held ends are still read past their dead rows. Those grow with such payments, and not with the load.
+
+## Webhooks
+
+Each replica reads and encodes an event once, and keeps the last 32 MB. A request only points to its events until it is sent. Senders share half of the cores, and one commit has the positions of all of a replica's webhooks, under a lock of their own.
+
+## Failover
+
+A new connection tried the hosts in turn, and waited 2 s for a dead one. It now asks the others after 200 ms, and keeps asking while the dead one is silent.
+
+## `/readyz` after a 503
+
+A replica that met a damaged page answered 503 at once, but `/readyz` showed what a loop had found up to 250 ms before. It now reads the store's last fault itself.
+
+## What went wrong
+
+The goroutine that gathers groups counted one after it had handed it on. No unit test and no seed showed that. `lost-primary.toml` did after 22 s, as a panic.
