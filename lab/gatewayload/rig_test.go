@@ -31,6 +31,7 @@ import (
 var (
 	bin      = flag.String("bin", "../../bin", "the folder that has trestle and trestle-lab")
 	basePort = flag.Int("port", 22_000, "the first of 256 free ports")
+	cores    = flag.Int("cores", 4, "the cores that each process may use")
 )
 
 // The ledgers have room for everything, so that only the gateway and its database are measured.
@@ -52,7 +53,7 @@ float = 500_000_000
 database = %q
 `
 
-// setup says what a rig has. Each replica has two cores.
+// setup says what a rig has.
 type setup struct {
 	replicas, keys, webhooks int
 	roundTrip                time.Duration // to the database
@@ -100,11 +101,13 @@ func (r *rig) process(name string) network.ProcessInfo {
 	return r.processes[slices.IndexFunc(r.processes, func(p network.ProcessInfo) bool { return p.Name == name })]
 }
 
-func (r *rig) labConfig() string { return string(must.Get(os.ReadFile(r.gateway.Dir + "/config.toml"))) }
+func (r *rig) labConfig() string {
+	return string(must.Get(os.ReadFile(r.gateway.Dir + "/config.toml")))
+}
 
 func (r *rig) start(program string, args ...string) *exec.Cmd {
 	command := exec.Command(filepath.Join(must.Get(filepath.Abs(*bin)), program), args...) //nolint:noctx // It is stopped by a signal that it can handle.
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
 	if testing.Verbose() {
 		command.Stderr = os.Stderr
 	}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/http"
 	"os"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,8 +24,9 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The heap is small and requests make much garbage, so with the default setting the collector would take a fifth of the CPU.
-const gcPercent = 400
+// ballast is never touched, so it takes no memory, but the collector counts it. A small heap then has that much room for the garbage
+// of requests, which would otherwise take a fifth of the CPU, and a large one still only doubles.
+const ballast = 128 << 20
 
 // Surroundings are all that a replica reaches outside its process. Run opens the real ones, and the simulation brings its own.
 type Surroundings struct {
@@ -56,7 +57,7 @@ func NewReplica(config Config, around Surroundings) *Replica {
 
 // Run serves until ctx ends. It waits for a database or nodes that are down, since hosts restart in any order.
 func Run(ctx context.Context, config Config) error {
-	daemon.TuneCollector(gcPercent, math.MaxInt64)
+	defer runtime.KeepAlive(make([]byte, ballast))
 	network, routes, err := config.Open("", nil)
 	if err != nil {
 		return err

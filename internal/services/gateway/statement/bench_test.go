@@ -30,7 +30,7 @@ func (clock) HeaderByNumber(_ context.Context, number uint64) (ethrpc.Header, er
 // BenchmarkAMillionPayments reads them from SQLite, in batches of 200.
 func BenchmarkAMillionPayments(b *testing.B) {
 	const count, perBatch = 1_000_000, 200
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // A gateway sets that.
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // A gateway has about that much room.
 	ctx, period := b.Context(), transfer.Period{From: now(), To: now().Add(24 * time.Hour)}
 	db := must.Get(store.Open(ctx, filepath.Join(b.TempDir(), "gateway.db"), protocol.Deployment{}, own))
 	defer db.Close()

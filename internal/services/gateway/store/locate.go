@@ -41,13 +41,10 @@ func (db *DB) locate(ctx context.Context, ids []ID, show func(*session) (payment
 				numbers = append(numbers, mapped(own.all, func(s spare) int64 { return s.route })...)
 			}
 		}
-		numbers = append(numbers, 0)
-		slices.Sort(numbers)
-		for _, number := range slices.Backward(slices.Compact(numbers)) {
-			if number >= int64(len(routes)) {
-				return none, errCorrupt
+		for _, t := range slices.Backward(routes) {
+			if t.store.number != 0 && !slices.Contains(numbers, t.store.number) {
+				continue
 			}
-			t := routes[number]
 			if err := loadStates(t); err != nil {
 				return none, err
 			}

@@ -20,7 +20,7 @@ import (
 // a join or for max(), so the frequent queries have neither.
 const (
 	configure = `SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
-		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
+		set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
 
 	// Every write shares the lock 0, only so that evictFrozen can find it.
 	beginWrite = configure + `, set_config('lock_timeout', '250ms', true), set_config('synchronous_commit', 'off', true),

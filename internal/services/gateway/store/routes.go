@@ -140,7 +140,7 @@ func (s *Store) findIn(all map[int64]listing) error {
 	}
 	if s.number < 0 {
 		if s.number = 0; !s.route.IsFirst {
-			s.number = int64(len(all))
+			s.number = slices.Max(append(slices.Collect(maps.Keys(all)), 0)) + 1
 		}
 	}
 	return nil
@@ -180,31 +180,31 @@ func (s *Store) rename(text string) string {
 	return renamed
 }
 
-// routes returns a session of the same transaction for each route, by its number. Their states have yet to be loaded.
+// routes returns a session of the same transaction for each route, from route 0 on. Their states have yet to be loaded.
 func (t *session) routes() ([]*session, error) {
 	all, err := t.listings()
 	if err != nil {
 		return nil, err
 	}
-	db, routes := t.store.DB, make([]*session, len(all))
+	if _, hasFirst := all[0]; !hasFirst {
+		return nil, errCorrupt
+	}
+	db := t.store.DB
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	for i := range routes {
-		listed, isListed := all[int64(i)]
-		if !isListed {
-			return nil, errCorrupt
+	for number := range t.receiptsAtStart {
+		if _, isListed := all[number]; !isListed {
+			return nil, fmt.Errorf("%w: %s", ErrStale, wentBack)
 		}
-		s := cmp.Or(db.served[int64(i)], db.others[int64(i)])
-		if s == nil || s.identity == "" && s.route != listed {
-			s = db.view(int64(i), listed)
-			db.others[s.number] = s
+	}
+	return mapped(slices.Sorted(maps.Keys(all)), func(number int64) *session {
+		s := cmp.Or(db.served[number], db.others[number])
+		if s == nil || s.identity == "" && s.route != all[number] {
+			s = db.view(number, all[number])
+			db.others[number] = s
 		}
-		routes[i] = t.on(s)
-	}
-	if len(routes) == 0 || slices.ContainsFunc(slices.Collect(maps.Keys(db.served)), func(number int64) bool { return number >= int64(len(routes)) }) {
-		return nil, fmt.Errorf("%w: %s", ErrStale, wentBack)
-	}
-	return routes, nil
+		return t.on(s)
+	}), nil
 }
 
 // across runs queries of any routes on one snapshot.
@@ -222,7 +222,7 @@ func across[T any](ctx context.Context, db *DB, do func(routes []*session) (T, e
 	return result, err
 }
 
-// views returns every route's Store, by its number.
+// views returns every route's Store.
 func (db *DB) views(ctx context.Context) ([]*Store, error) {
 	return across(ctx, db, func(routes []*session) ([]*Store, error) {
 		return mapped(routes, func(t *session) *Store { return t.store }), nil
