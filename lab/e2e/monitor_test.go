@@ -80,7 +80,8 @@ func TestAMonitorThatStartsWithOneLedgerFrozenPausesOnlyTheRouteThatCounterfeits
 		t.Errorf("the doctor finds %+v", report)
 	}
 	startAgain := n.Process(member.Name).Kill()
-	defer n.Process(n.Validators(protocol.Brindle)[0].Name).Freeze()()
+	thaw := n.Process(n.Validators(protocol.Brindle)[0].Name).Freeze()
+	defer func() { w.must(thaw()) }()
 	hook := addWebhook(t, n.ConfigFile(member))
 	w.must(startAgain())
 
