@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,7 +47,9 @@ func balanceCommand() *cobra.Command {
 			reading.Go(func() { found.Others = w.otherBalances(ctx, address) })
 		}
 		found.Balance, err = w.Balance(ctx, address)
-		if reading.Wait(); err != nil {
+		if reading.Wait(); err != nil && len(found.Others) > 0 { // The first route's trouble hides no other's balance.
+			return errors.Join(w.result(map[string][]otherBalance{"other_routes": found.Others}, address.String()+"\n"+w.describeOthers(found.Others)), err)
+		} else if err != nil {
 			return err
 		}
 		return w.result(found, describeBalance(w.file.Deployment, found.Balance, w.describeOthers(found.Others)))

@@ -64,7 +64,9 @@ var ledgerAndAddress = regexp.MustCompile(`(?s)^(?:([A-Za-z][A-Za-z0-9-]{0,31})(
 func (p *payee) Set(text string) error {
 	parts := ledgerAndAddress.FindStringSubmatch(text)
 	ledger, address := parts[1], parts[2]+parts[3]
-	if text == "" || ledger != "" && p.ledger != "" || address != "" && p.address != "" {
+	if text == "" {
+		return errors.New("--to is empty")
+	} else if ledger != "" && p.ledger != "" || address != "" && p.address != "" {
 		return errors.New("give one recipient, one ledger's name, or one of each")
 	}
 	p.ledger, p.address = p.ledger+ledger, p.address+address

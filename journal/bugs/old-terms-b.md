@@ -18,7 +18,9 @@ By reading, a larger cut has the same result once the admin raises the fee back,
 
 Ends that bind a direct transfer to the last repair, as they bind an order, close it. [yard-1c](yard-1c.md) says why today's cannot.
 
-The new ends allow that only for a single transfer. The Go client's `Send` now puts a one-byte signature in the owner's own call, which makes the end require the last repair (`TestASendersOwnTransactionDoesNotOutliveARepair`).
-A batch is bound only if it is linked, and links would stop a sender's batches from running in any order. So unlinked batches, which payrolls send, and plain calls of `deposit` and `burn` still have the hole.
+The new ends do not close it either. A batch is bound only if it is linked, and links would stop a sender's batches from running in any order. So unlinked batches, which payrolls send, and plain calls of `deposit` and `burn` keep the hole.
+
+A single transfer can be bound, by any one-byte signature in the owner's own call. That was built, and taken out again. It cost 5,843 gas, which is 4.5% of a deposit and 6.4% of a burn.
+It gained nothing, since the clients' single transfers expire in an hour, and a repair waits for a timelock of at least a day.
 
 **Way out.** If the fees changed around the reorg, compare the repair's new fees with the old ones. Where a lane's are equal, raise it again with `trestle admin terms` before the resume.

@@ -28,6 +28,9 @@ func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
 	w.trestle("burn", "7", "--route", "cedar", "--to", "brindle:"+friend, "--wait").Expect(0, "arrived")
 	w.trestle("balance", friend, "--route", "brindle").Expect(0, "Brindle   7 ")
 
+	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
+	w.trestle("balance", friend).Expect(1, "Cedar     99.95 ", "Brindle: cannot tell")
+	thaw()
 	defer w.net.Process(w.net.On(1).Validators(protocol.Brindle)[0].Name).Freeze()()
 	w.trestle("deposit", "5", "--ref", "while cedar is down").Expect(0)
 	w.trestle("burn", "5", "--ref", "while cedar is down").Expect(2, "cannot tell", "--this-route-only")

@@ -59,7 +59,8 @@ func (c *Client) Authorize(ctx context.Context, key reading.Key, order Order, va
 	}
 
 	state, _ := at.State(ctx) // findUnpaid has read it.
-	if a = a.validAt(at, state, p, validFor); a.Form == Full && account.isKey() && account.SignDigest == nil && a.suitsPacking() {
+	a = a.validAt(at, state, p, validFor)
+	if a.Batches = marked(state, a.Batches); a.Form == Full && account.isKey() && account.SignDigest == nil && a.suitsPacking() {
 		a.Form = Packed
 	}
 	if err = c.preflight(ctx, at, p); err == nil {
@@ -206,6 +207,6 @@ func (c *Client) unsigned(p *payment) Authorization {
 func (a Authorization) validAt(at *reading.View, state reading.LedgerState, p *payment, validFor time.Duration) Authorization {
 	// The contract checks the block time, but that jumps to the present when a halted ledger resumes.
 	a.ValidBefore = uint64(max(int64(at.Head.Time), time.Now().Unix()) + int64(validFor/time.Second))
-	a.Bridge, a.Batches = state.Contracts.Endpoint, marked(state, reading.OldBatchesOf(p.found))
+	a.Bridge, a.Batches = state.Contracts.Endpoint, reading.OldBatchesOf(p.found)
 	return a
 }

@@ -10,13 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/enginetest"
@@ -298,22 +296,6 @@ func TestOlderEndsRefuseEachNewKindOfOrderByName(t *testing.T) {
 					w.t.Errorf("%s, as a %s, gave %v", feature, way, err)
 				}
 			}
-		}
-	})
-}
-
-// Its deadline is far beyond the repair here, as it is on a bridge whose timelock is under an hour.
-func TestASendersOwnTransactionDoesNotOutliveARepair(t *testing.T) {
-	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
-		w.Repair()
-		w.Resume()
-		must.Get(w.send(Burn(bob, dollar, "after")))
-		args := must.Get(bridge.Minter.GetABI().Methods["burnFor"].Inputs.Unpack(w.nodes[protocol.Brindle].mined[0].Data()[4:]))
-		kept := *abi.ConvertType(args[1], new(bindings.Authorization)).(*bindings.Authorization)
-		kept.Batches = common.Hash{} // It is now as it would have been before the repair.
-		data := bridge.Minter.PackBurnFor(Burn(bob, dollar, "before").asBurn(w.Deployment), kept)
-		if err := w.Brindle.Mine(evmtest.Tx{From: alice.Address(), To: w.Deployment.Brindle.Bridge, Data: data}); err == nil {
-			w.t.Error("a transaction from before the repair has run")
 		}
 	})
 }

@@ -18,11 +18,8 @@ import (
 )
 
 // ownAuthorizationLife is how long a transaction of Send may wait for a block before the contract refuses it.
+// SECURITY: it is far less than a timelock, so a transaction that a deep reorg has dropped cannot pay again after the repair.
 const ownAuthorizationLife = time.Hour
-
-// ownSignature stands in the owner's own call. The ends do not verify it there. But with any signature they require the last repair,
-// so a transaction that a deep reorg has dropped cannot pay again after one.
-var ownSignature = []byte{0}
 
 // Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
 type Sent struct {
@@ -82,8 +79,7 @@ func (c *Client) send(ctx context.Context, key reading.Key, order Order, willWai
 	allowance := c.newDraw(order.Direction, p.from, order.Amount)
 	defer allowance.end()
 	return c.sendOnce(ctx, key, p, func(at *reading.View, state reading.LedgerState) (step, error) {
-		a := c.unsigned(p).validAt(at, state, p, ownAuthorizationLife)
-		a.Signature = ownSignature
+		a := c.unsigned(p).validAt(at, state, p, ownAuthorizationLife) // The owner is the caller, so it needs no signature, and names no repair.
 		held, err := at.FundsOf(ctx, a.From)
 		if err != nil {
 			return step{}, err
