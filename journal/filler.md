@@ -52,11 +52,13 @@ In that run, two competing fillers spent 41,600 gas a deposit between them. A lo
 
 ## What the simulation found
 
-No seed found a fault in the filler. These did show:
+No seed found a fault in the filler within the bridge's assumptions. These did show:
 - **A staged case:** a lot that it had filled itself was counted as passed over, if its tokens were then too few to fill it again.
 - **By reading:** under a finality tag 32 blocks become final at once, which looked like a stall. The filler now goes first by what it saw itself.
 - **Two seeds in about 1,000 failed for a fault of the judge.** A too-deep reorg dropped a delivered deposit, a repair let its mint stand, and the deposit then came back and was filled. The bridge mints that deposit again with or without a filler.
   The judge had excused any second mint after such a reorg. It now excuses only the deposits that the repair paid for, by a fill or a mint.
+- **A limit, in one seed of about 2,000.** A reorg as deep as the lane waits can move a lot below the number that was final, so a delayed fill pays a recipient who has been minted. The filler loses that, within its limit.
+  A lower number would make every fill race the delivery that is due in the same block. The judge allows this only for a fill that was signed before such a reorg.
 - **The first faults were too kind.** A search for twelve planted bugs had not ended after nine minutes. With a story that stops deliveries and tightens the limit, 100 seeds found eleven. The missing fence needed a staged case.
   Nine are kept. The others ignored a pause of the Vault, took the head as settled, and believed one node.
 

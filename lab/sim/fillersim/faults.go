@@ -202,6 +202,9 @@ func (w *world) deepReorg() func() {
 		}
 		return []evmtest.Tx{tx}
 	})
+	for _, p := range w.payments {
+		p.isUnguarded = p.isSigned
+	}
 	return func() {
 		w.bridge.OnBoth(bridge.Endpoint.PackPause())
 		w.settle()

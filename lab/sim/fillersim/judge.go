@@ -3,6 +3,7 @@ package fillersim
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -110,9 +111,12 @@ func (w *world) deposited() iter.Seq2[common.Address, uint64] {
 func (w *world) outstanding(b books, h *host) (total protocol.Amount, bySender map[common.Address]protocol.Amount) {
 	bySender = map[common.Address]protocol.Amount{}
 	for recipient, credits := range b.credits {
-		if credits[0].from == h.key.Address() && !b.isRepaid[recipient] {
-			if total += credits[0].amount; !b.isRefunded[recipient] {
-				bySender[w.payments[recipient].sender] += credits[0].amount
+		for i, c := range credits {
+			if c.from != h.key.Address() || i == 0 && b.isRepaid[recipient] {
+				continue
+			}
+			if total += c.amount; !b.isRefunded[recipient] {
+				bySender[w.payments[recipient].sender] += c.amount
 			}
 		}
 	}
@@ -130,7 +134,7 @@ func (w *world) judgeBlocks() {
 	for recipient, credits := range b.credits {
 		p := w.payments[recipient]
 		switch {
-		case len(credits) > 1:
+		case len(credits) > 1 && (!p.isUnguarded || slices.ContainsFunc(credits[1:], func(c credit) bool { return c.from == common.Address{} })):
 			w.fail(creditedTwice, "%s got %v", recipient, credits)
 		case credits[0].from == common.Address{} && credits[0].amount != p.amount, credits[0].amount < p.cost():
 			w.fail(moneyLost, "%s got %v of %s", recipient, credits, p.amount)
@@ -182,6 +186,7 @@ func (w *world) judgeSigning(from common.Address, tx *types.Transaction) {
 				continue
 			}
 			w.reached["fill signed"]++
+			p.isSigned = true
 			if why := w.objection(h, p); why != "" {
 				w.fail(badFill, "%s signed a fill of %s for %s, although %s", from, p.amount, recipient, why)
 			}

@@ -33,6 +33,8 @@ type payment struct {
 	confirmations uint64
 	// writtenOff is the destination's last block before a repair let its mint stand without a deposit.
 	writtenOff uint64
+	// isSigned says that a filler has signed a fill of it. If a too-deep reorg follows, the number in that fill no longer guards it.
+	isSigned, isUnguarded bool
 }
 
 func (p *payment) cost() protocol.Amount {
