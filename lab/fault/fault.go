@@ -25,8 +25,8 @@ import (
 type verb struct {
 	// expand turns one target of the file into those that begin is called for. A leader is resolved later.
 	expand func(*scenario.Scenario, scenario.Target) []scenario.Target
-	// whole verbs act once on a service, and not on each of its processes.
-	whole bool
+	// needsOnlyKey is for a thief, since every network has all five signers' keys, however few it runs.
+	needsOnlyKey bool
 	// remote verbs need no supervisor, so they also work on a network that runs on other machines.
 	remote bool
 	// prepare, if any, is called when the run starts, and must have returned before the fault begins.
@@ -49,8 +49,8 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Counterfeit: {expand: itself, begin: counterfeit, remote: true},
 	scenario.Poison:      {expand: nodes, begin: poisonNode},
 	scenario.Lie:         {expand: services, begin: lie},
-	scenario.Steal:       {expand: signers, begin: steal, whole: true, remote: true},
-	scenario.Rotate:      {expand: signers, begin: rotate, whole: true},
+	scenario.Steal:       {expand: signers, begin: steal, needsOnlyKey: true, remote: true},
+	scenario.Rotate:      {expand: signers, begin: rotate},
 }
 
 func itself(_ *scenario.Scenario, target scenario.Target) []scenario.Target {
@@ -159,21 +159,16 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 	return p, nil
 }
 
-// targets lists what the verb acts on for one target of the file. For a service, that is each of its processes.
+// targets lists what the verb acts on for one target of the file.
 func (v verb) targets(plan *network.Plan, listed scenario.Target) (all []scenario.Target, _ error) {
 	for _, target := range v.expand(plan.Scenario, listed) {
-		members := plan.Targeted(target)
-		switch kind := target.Kind(); {
-		case kind == scenario.Leader || kind == scenario.WholeLedger || kind == scenario.DatabaseRole,
-			v.whole && (v.remote || len(members) > 0): // A thief needs only the key, and every network has all five.
-			all = append(all, target)
-		case len(members) == 0:
+		_, isMember := plan.Member(string(target))
+		kind := target.Kind()
+		isStandIn := kind == scenario.Leader || kind == scenario.WholeLedger || kind == scenario.DatabaseRole
+		if !isMember && !isStandIn && !v.needsOnlyKey {
 			return nil, fmt.Errorf("this network has no %s", target)
-		default:
-			for _, m := range members {
-				all = append(all, scenario.Target(m.Name))
-			}
 		}
+		all = append(all, target)
 	}
 	return all, nil
 }

@@ -14,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
 )
 
@@ -30,11 +29,7 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 	if err != nil {
 		return effect{}, err
 	}
-	var processes []*supervisor.Process
-	for _, m := range a.plan.Targeted(a.target) {
-		processes = append(processes, a.supervisor.Process(m.Name))
-	}
-	fresh, install, err := a.plan.Rekey(processes...)
+	fresh, install, err := a.plan.Rekey(a.supervisor.Process(string(a.target)))
 	if err != nil {
 		return effect{}, err
 	}

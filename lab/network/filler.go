@@ -12,7 +12,7 @@ import (
 // fillerConfig takes any fee at any gas price, from any sender, within the scenario's limit.
 func (w *wiring) fillerConfig(m Member) any {
 	config, settings := filler.DefaultConfig(), w.Scenario.Fillers
-	config.Deployment, config.Key, config.Ops.Listen = shared(networkFile), w.keyConfig(m.Target), w.listen(m, ControlPort)
+	config.Deployment, config.Key, config.Ops.Listen = shared(networkFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
 	nodes := func(chain protocol.Side) (n filler.Nodes) {
 		n.URLs, n.MaxHeadAge.Duration = w.dialAll(m, w.Validators(chain)), w.clientHeadAge(chain)
 		return n

@@ -24,11 +24,11 @@ func companyMembers(s *scenario.Scenario) []Member {
 	}
 	var members []Member
 	for n := 1; n <= s.Gateway.ReplicaCount(); n++ {
-		members = append(members, processesOf(s, Member{Target: numbered(Gateway, n), Role: Gateway, site: numbered(Gateway, n)})...)
+		members = append(members, Member{Name: numbered(Gateway, n), Role: Gateway, site: numbered(Gateway, n)})
 	}
 	if s.Gateway.Database != scenario.SQLite {
 		for _, name := range s.Processes("gateway-db") {
-			members = append(members, Member{Name: string(name), Target: string(name), Role: Database, site: string(name)})
+			members = append(members, Member{Name: string(name), Role: Database, site: string(name)})
 		}
 	}
 	return members

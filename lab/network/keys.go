@@ -155,9 +155,9 @@ func (p *Plan) writeKey(name string, key *keystore.Key, password string) error {
 	return fsutil.Replace(p.Keystore(name), data, private)
 }
 
-// Rekey makes a new key for a service. install puts it in place of the old one and restarts the service's processes, of which the first has the key's name.
+// Rekey makes a new key for a service. install puts it in place of the old one and restarts the service.
 // Accounts goes on naming the key that genesis knew.
-func (p *Plan) Rekey(processes ...*supervisor.Process) (address common.Address, install func() error, err error) {
+func (p *Plan) Rekey(process *supervisor.Process) (address common.Address, install func() error, err error) {
 	password, err := p.password()
 	if err != nil {
 		return address, nil, err
@@ -167,11 +167,7 @@ func (p *Plan) Rekey(processes ...*supervisor.Process) (address common.Address, 
 		return address, nil, err
 	}
 	return key.Address, func() error {
-		err := p.writeKey(processes[0].Name, key, password)
-		for _, process := range processes {
-			err = errors.Join(err, process.Kill()())
-		}
-		return err
+		return errors.Join(p.writeKey(process.Name, key, password), process.Kill()())
 	}, nil
 }
 

@@ -66,12 +66,11 @@ const (
 
 // Member is one process of a network.
 type Member struct {
-	Name   string
-	Target string // as scenario files name it, which is the same for all of a service's processes
-	Role   Role
-	Chain  protocol.Side // of a node
-	Route  int           // that a service serves, or that a node's ledger belongs to
-	Host   string
+	Name  string
+	Role  Role
+	Chain protocol.Side // of a node
+	Route int           // that a node's ledger belongs to
+	Host  string
 
 	site      string // members of one site share a host
 	firstPort int
@@ -103,7 +102,7 @@ func (m Member) portCount() Port {
 	if m.Role == Validator {
 		return RaftPort + 1
 	}
-	if m.Role == Database && scenario.Target(m.Target).Kind() == scenario.DatabaseMachine {
+	if m.Role == Database && scenario.Target(m.Name).Kind() == scenario.DatabaseMachine {
 		return patroniPort + 1
 	}
 	return ControlPort + 1
@@ -121,7 +120,7 @@ func (s Shape) members(played *scenario.Scenario) []Member {
 		for _, route := range played.Routes() {
 			for _, chain := range route.Sides() {
 				name := fmt.Sprintf(format, route.LedgerName(chain))
-				members = append(members, Member{Name: name, Target: name, Role: role, Chain: chain, Route: route.Route(), site: site})
+				members = append(members, Member{Name: name, Role: role, Chain: chain, Route: route.Route(), site: site})
 			}
 		}
 	}
@@ -129,7 +128,7 @@ func (s Shape) members(played *scenario.Scenario) []Member {
 		nodes(Validator, "%s/"+numbered(Validator, n), numbered(Validator, n))
 	}
 	service := func(name string, role Role, ownNodes bool) {
-		members = append(members, processesOf(played, Member{Target: name, Role: role, site: name})...)
+		members = append(members, Member{Name: name, Role: role, site: name})
 		if ownNodes {
 			nodes(Follower, name+"/%s", name)
 		}

@@ -247,9 +247,9 @@ func (p *Plan) Member(name string) (Member, bool) {
 	return found[0], true
 }
 
-// WithRole lists the members that have a role, in order of their numbers. Of services it lists those that serve the route.
+// WithRole lists the members that have a role, in order of their numbers.
 func (p *Plan) WithRole(role Role) []Member {
-	return p.where(func(m Member) bool { return m.Role == role && m.serves(p.Scenario.Route()) })
+	return p.where(func(m Member) bool { return m.Role == role })
 }
 
 // Validators lists one ledger's validators, in order of their numbers.

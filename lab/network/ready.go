@@ -30,7 +30,7 @@ func (p *Plan) Ready(ctx context.Context, m Member) error {
 		}
 		return err
 	}
-	if !servesAll[m.Role] {
+	if m.Role == Database {
 		return askReady(ctx, m.ControlURL()+"/readyz")
 	}
 	for _, name := range p.Scenario.RouteNames() {

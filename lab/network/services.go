@@ -18,7 +18,7 @@ const deliveryGas = 160_000_000
 
 func (w *wiring) signerConfig(m Member) any {
 	config := signer.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(networkFile), dataDir, w.keyConfig(m.Target)
+	config.Deployment, config.DataDir, config.Key = shared(networkFile), dataDir, w.keyConfig(m.Name)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Ashgrove.URLs = w.ownNode(m, protocol.Ashgrove)
 	config.Brindle, config.Routes = tables(w, config.Brindle, func(node *signer.NodeConfig) { node.URLs = w.ownNode(m, protocol.Brindle) })
@@ -28,7 +28,7 @@ func (w *wiring) signerConfig(m Member) any {
 func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
 	config.Deployment, config.Key, config.Ops.Listen = shared(networkFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
-	config.Standby, config.Onward.Key = m.Target != numbered(Coordinator, 1), w.keyConfig(onwardKey(m.Target))
+	config.Standby, config.Onward.Key = m.Name != numbered(Coordinator, 1), w.keyConfig(onwardKey(m.Name))
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	deliverTo := func(chain protocol.Side, ledger *coordinator.LedgerConfig) {
 		_, maxTxGas := w.GasLimits(chain)
@@ -57,7 +57,7 @@ func (w *wiring) monitorConfig(m Member) any {
 	fill(&config.Ashgrove, protocol.Ashgrove)
 	config.Brindle, config.Routes = tables(w, config.Brindle, func(route *monitor.RouteConfig) {
 		fill(&route.LedgerConfig, protocol.Brindle)
-		route.Key = w.keyConfig(w.Own(m.Target))
+		route.Key = w.keyConfig(w.Own(m.Name))
 	})
 	config.Key, config.Brindle.Key = config.Brindle.Key, keys.Config{}
 	return &config
@@ -84,7 +84,7 @@ func (w *wiring) apiConfig(m Member) any {
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.
 func (w *wiring) ownNode(m Member, chain protocol.Side) []string {
-	node, found := w.Member(m.Target + "/" + w.Scenario.LedgerName(chain))
+	node, found := w.Member(m.Name + "/" + w.Scenario.LedgerName(chain))
 	if !found {
 		node = w.Validators(chain)[0]
 	}

@@ -66,7 +66,7 @@ func TestPatroniReplacesAPrimaryAndEveryPaymentOfTwoRoutesEndsOnce(t *testing.T)
 			t.Errorf("the payments to %s are %+v", name, p)
 		}
 	}
-	if machine, _ := r.Faults[0].Evidence[0]["machine"].(string); r.Processes[machine].DiskMiB == 0 || r.Processes["gateway-3@cedar"].CPUSeconds == 0 {
+	if machine, _ := r.Faults[0].Evidence[0]["machine"].(string); r.Processes[machine].DiskMiB == 0 || r.Processes["gateway-3"].CPUSeconds == 0 {
 		t.Errorf("the evidence is %v", r.Faults[0].Evidence)
 	}
 }
