@@ -159,6 +159,18 @@ contract FillsTest is Fast {
         vm.assertEq(dollar.balanceOf(alice), 100e6);
     }
 
+    function testAFastDepositSpendsTheDailyCapUnlessItsLotHasExpired() public {
+        uint256 room = minter.dailyRoom(0);
+        toBob("a");
+        relayLots();
+        vm.assertEq(minter.dailyRoom(0), room - 100e6);
+
+        toBob("b");
+        pass(1 hours + 1);
+        relayLots();
+        vm.assertEq(minter.dailyRoom(0), room - 100e6);
+    }
+
     function testARecipientRefusedAfterItsFillChangesNothing() public {
         fillAs(filler, toBob("a"));
         callAs(admin, address(mint), abi.encodeCall(IMint.setRefused, (bob, true)));
@@ -255,6 +267,19 @@ contract FillsTest is Fast {
         relayLots();
         assertHeld(99e6, FLOAT + 1e6);
         vm.assertEq(nextVault.parts().forwarder, vault.parts().forwarder);
+    }
+
+    /// @dev By then the Minter refunds a deadline that is too far off, as the hash in a fast deposit's header would be.
+    function testAFastDepositIsMintedLongAfterAMove() public {
+        (, IMinter next) = deploySuccessors();
+        bytes memory call = handOverCall(minter, next);
+        giveNotice(minter, call);
+        callAs(admin, address(minter), call);
+        minter = next;
+        pass(26 hours + 1);
+        toBob("a");
+        relayLots();
+        assertHeld(100e6, FLOAT);
     }
 
     function testASumThatNoPaymentHoldsIsRepaidInParts() public {

@@ -151,7 +151,7 @@ func (w *move) bySignedOrder(private *ecdsa.PrivateKey) func(string) error {
 		}
 		payment, err := w.gateway.Create(w.t.Context(), rand.Text(), payments.Request{Order: &order})
 		for err == nil && (payment.Status == payments.Queued || payment.Status == payments.Sending) && service.Sleep(w.t.Context(), 100*time.Millisecond) {
-			if payment.Reason.Code == "order_refused" {
+			if strings.Contains(payment.Reason.Message, client.ErrStaleAuthorization.Error()) {
 				return errors.New(payment.Reason.Message)
 			}
 			payment, err = w.gateway.Get(w.t.Context(), payment.ID)
