@@ -85,6 +85,9 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header, now t
 			}
 			pushSample(r.roundTrips[:], r.destinationJob.took, false)
 			r.clock.observe(head, r.sighting.at)
+			if r.payoutGas != uint64(payouts.Gas) { // What was learned may only have made up for a false one.
+				r.gas.fixed, r.gas.perEntry, r.simulateNext = peak{}, peak{}, true
+			}
 			r.payoutGas, r.slot, r.mintRoom = uint64(payouts.Gas), slot, math.MaxUint64
 			if books.MintRoom != nil && books.MintRoom.IsUint64() {
 				r.mintRoom = protocol.Amount(books.MintRoom.Uint64())

@@ -44,6 +44,7 @@ type limits struct {
 	fixedBytes, fixedGas  uint64
 	gasPerEntry           uint64 // of a mint or a payout whose price is not known
 	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
+	payoutGas             uint64
 	newSlotGas            uint64
 	ignoresPrices         bool
 }
@@ -51,7 +52,7 @@ type limits struct {
 // limitsOf takes the gas that the Escrow gives its token for a payout, which must still be left at the last one.
 func limitsOf(side protocol.Side, ledger LedgerConfig, threshold, payoutGas uint64) limits {
 	return limits{
-		side: side, maxBytes: ledger.MaxTxBytes, maxGas: ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry,
+		side: side, maxBytes: ledger.MaxTxBytes, maxGas: ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry, payoutGas: payoutGas,
 		fixedBytes: envelopeBytes + protocol.Lanes*(attestationBytes+threshold*uint64(len(protocol.Signature{}))),
 		fixedGas:   baseGas + payoutGas*64/63 + protocol.Lanes*threshold*signatureGas,
 	}

@@ -19,8 +19,8 @@ type batch struct {
 	from, reach counts
 	// A run carries the entries up to its attestation in ends, which prove it. Nil leaves the lane out.
 	ends [protocol.Lanes]*attestation
-	// cost bounds its gas, before any surcharge.
-	cost uint64
+	// cost bounds its gas, before any surcharge. It includes payoutGas, which must be left at the end.
+	cost, payoutGas uint64
 	// isFilled means that it has left entries out for lack of space.
 	isFilled bool
 }
@@ -183,7 +183,7 @@ func (p planner) fill(f forecast, goal counts, most uint64) batch {
 			goal[lane], b.isFilled = b.reach[lane], true
 		}
 	}
-	b.cost = l.gas()
+	b.cost, b.payoutGas = l.gas(), l.payoutGas
 	return b
 }
 

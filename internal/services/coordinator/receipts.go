@@ -79,7 +79,7 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 		}
 		r.deliveredAt, r.contest.losses = receipt.Block, 0
 		r.noteLateNews(tx, receipt.Block)
-		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
+		r.learnGas(tx.batch, receipt.GasUsed+tx.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()
 		r.feeSettledAt = receipt.Block
 	case !tx.done:
