@@ -101,7 +101,12 @@ func (s folderStore) Load(epoch uint64) (Record, error) {
 	if err := s.folder.claim(); err != nil {
 		return Record{}, err
 	}
-	var records []Record
+	// SECURITY: the search passes over a folder that cannot be listed, and an unreadable record is not an absent one.
+	own, err := s.FileStore.Load(epoch)
+	if _, unlisted := os.ReadDir(s.folder.dataDir); err != nil || unlisted != nil {
+		return Record{}, errors.Join(err, unlisted)
+	}
+	records := []Record{own}
 	for _, dir := range s.folder.places() {
 		copies := map[string][]string{}
 		for _, file := range recordFiles(dir, fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch)) {
@@ -110,13 +115,13 @@ func (s folderStore) Load(epoch uint64) (Record, error) {
 		}
 		for _, files := range copies {
 			record, err := s.loadCopies(files, epoch)
-			if err != nil && (filepath.Base(dir) == s.folder.name() || !errors.Is(err, errForeign) && s.folder.mayOwn(dir)) {
+			if err != nil && !errors.Is(err, errForeign) && s.folder.mayOwn(dir) {
 				return Record{}, err
 			}
 			records = append(records, record)
 		}
 	}
-	return slices.MaxFunc(append(records, Record{}), Record.compare), nil
+	return slices.MaxFunc(records, Record.compare), nil
 }
 
 // places lists the folders that may have the route's records.
