@@ -104,6 +104,16 @@ Each row took something out, and played the stories in which that could matter. 
 
 200 seeds run 92% of the statements of `dispatch`, 89% of `treasury` and `sponsor`, 85% of `recovery` and 78% of `store`. They never reach `Store.Reopen` or `DoubtQueued`, which are gaps of the simulation and not dead code.
 
+## A second route
+
+A third of the seeds have two routes, and a sixth story halts one's destination or takes its nodes away, in half of the runs before the gateway starts. Every payment on the other route must end before the broken one is mended.
+Too deep a reorg excuses nothing on the other route, and keys that have ended are tried on the other route, also straight after a recovery. The sixth story changed which seed plays what, so the seeds that are named above belong to their commits.
+
+Each route has a home ledger of its own here. Sharing one would have needed a repair of both routes for each deep reorg of it, and the routes' keys share no nonces anyway. The lab's networks do share it.
+Nobody fills a fast payment here, and no ledger lies. The simulation shows that the sound route's payments end, and not that they take no longer.
+
+The first 500 seeds on [the state machine](payment-machine.md) gave one stall, [doubt-5](bugs/doubt-5.md).
+
 ## A second reading of the judge
 
 | Part | Verdict |

@@ -205,10 +205,14 @@ func (l *ledger) enter(parent *block, made evmtest.Block) *block {
 	if len(b.Logs) > 0 {
 		b.received = maps.Clone(b.received)
 	}
+	queueing := slices.DeleteFunc(slices.Clone(b.Logs), func(log types.Log) bool {
+		return log.Address != l.contract.End.Bridge || !slices.Contains(bridge.QueueTopics, log.Topics[0])
+	})
+	for _, run := range must.Get(l.contract.ParseRuns(queueing)) {
+		b.outbox[run.Lane] = append(slices.Clip(b.outbox[run.Lane]), run.Queued()...)
+	}
 	for _, log := range b.Logs {
-		if run, err := l.contract.ParseQueued(&log); err == nil {
-			b.outbox[run.Lane] = append(slices.Clip(b.outbox[run.Lane]), run.Queued()...)
-		} else if log.Address == l.contract.End.Token && log.Topics[0] == transferTopic {
+		if log.Address == l.contract.End.Token && log.Topics[0] == transferTopic {
 			b.received[common.BytesToAddress(log.Topics[2][:])] += protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())
 		}
 	}
