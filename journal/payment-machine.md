@@ -38,7 +38,8 @@ Its hard part was the recovery, which matches a request to a ledger's payment by
 - **A starting replica's wait for a new block.** Alone it changed nothing in 120 runs, but without it and five like guards, four of 300 runs changed an end. It now delays only its own route.
 - **The notes, and the wait of an order for its lost twin.** Without them ends changed. They read back a recorded fact, so they are not the guessing that "stop and list" rules out.
 
-The machine did not make the code shorter by itself. It has about 700 lines, a third of them comments and declarations of events, and the other packages lost about as many.
+The machine did not make the gateway shorter, though that was an aim. Its commit added 732 lines in the new package and took 452 out of the others, after about 200 that the same commit spent on three bugs and on posted decisions.
+Most of what is left to delete is the recovery of lost keys and ends, which callers rely on.
 
 ## Tests
 

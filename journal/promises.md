@@ -52,7 +52,7 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 | G3 | A status is true of the blocks in its `as_of`. `succeeded`, `refunded`, `voided`, `failed` and `cancelled` never change | `gateway.reportsAreTrue` and `endsNeverChange`, for every answer, event and post. `voided`: `internal/services/gateway` |
 | G4 | A payment whose cancellation was confirmed is never paid, and a queued one can be cancelled | `gateway.cancelledIsNeverPaid`, with cancellations that race the batch |
 | G5 | A customer's signed order moves her money once, also if somebody else submits it too. A bad order fails, and holds up no other | `gateway.acknowledgedEndOnce`, for deposits and burns |
-| G6 | An instant payment comes from the float, and is never minted early or made a deposit. The float is refilled. While it is short, instant payments wait in order and others go on | `gateway.instantsComeFromTheFloat`, `shortFloatKeepsOrder`, `money.balancesAddUp` |
+| G6 | An instant payment with `instant_only` comes from the float, and is never minted early or made a deposit. The float is refilled. While it is short, instant payments wait in order and others go on | `gateway.instantsComeFromTheFloat`, `shortFloatKeepsOrder`, `money.balancesAddUp` |
 | G7 | Nothing is sent until the screening hook allows it, and payments wait while the hook is down | `gateway.screeningComesFirst` |
 | G8 | Each change from `sent` on makes an event with a rising number, and a reader of `/v1/events` misses none. Lists have each matching payment once, in order, with its text unchanged | `events.feedMissesNothing`, `gateway.listsAreWhole`, `keysGiveOnePayment` |
 | G9 | Any replica answers while the database does, and another takes over sending. With a synchronous standby, losing the primary loses nothing | `gateway.requestsAreAnswered`, and G1 through the promotion in `gateway`. A loss of power: [gateway-power-cuts.md](gateway-power-cuts.md) |

@@ -117,7 +117,7 @@ export class Company {
   /** Drafts a payment from the treasury. Its `form` is `treasury` or `instant`, and its `fate` is what the story means to do to it. */
   payment(ledger, form, units, recipient = this.recipient(ledger), { fate, key, ...fields } = {}) {
     const order = this.#order(ledger, this.treasury, form, units, recipient, { fate, key, reference: pick(REFERENCES), metadata: fields.metadata })
-    const way = form === 'instant' ? { speed: 'instant' } : { direction: DIRECTION[ledger] }
+    const way = form === 'instant' ? { speed: 'instant', instant_only: true } : { direction: DIRECTION[ledger] }
     return this.gateway.draft(order, { recipient: order.recipient, amount: dollars(order.amount), reference: order.reference, ...way, ...fields })
   }
 
