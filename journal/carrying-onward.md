@@ -55,3 +55,8 @@ The planner's bounds, against the contracts, in transactions of 6,000,000 gas:
 
 A parcel's new storage slot is priced by the fork, and not learned like other rises. A learned price applies to every entry for an hour, so a stranger who alternated two chain IDs
 could have shrunk every batch of releases.
+
+## Many routes in one process
+
+Sharing the home ledger's connection among a signer's routes was not needed. With 16 routes, of which 13 were idle, a signer took 0.08 core and 100 MiB, and separate connections keep one route's long replies from delaying another's heads.
+What was unbounded was a lying node: a step keeps the replies to 32 parallel requests, of up to 64 MiB each. A step now keeps 64 MiB of each node's replies in all.
