@@ -41,6 +41,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [new-ends](new-ends.md) | The ends run deliveries and each new feature in modules, and have over 4,000 bytes to spare. It has the designs and the gas of orders with fees, fills, rows and onward transfers. |
 | [new-ends-first-review](new-ends-first-review.md) | The first review found two ways to empty a Forwarder, and two by which a submitter's gas chose an outcome. All were fixed. |
 | [new-ends-second-review](new-ends-second-review.md) | The second review found a hostile route that could take another's dollars, and a stranger who could expire a busy sender's orders. Both were fixed. |
+| [ends-in-service](ends-in-service.md) | Programs read lots and parcels through one decoder, and routes are deployed, connected and paused by commands. |
 
 ## The coordinator
 
@@ -59,6 +60,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [other-nodes](other-nodes.md) | After a refusal in unknown words, a sender halves its gas and does not raise its fee. |
 | [coordinator-review](coordinator-review.md) | Planning by cost had four faults. In one, recipients who emptied their accounts stopped all mints. |
 | [bids-in-blocks-with-room](bids-in-blocks-with-room.md) | While blocks have room, no sender tips over 16 times the going rate. Under a throttle, the top price fell from 354 to 0.029 gwei. |
+| [carrying-onward](carrying-onward.md) | Coordinators find onward transfers from the ledger alone, and forward them with a key of their own. |
+| [filler](filler.md) | A filler counts what it has at risk from the ledgers, and so needs no disk. |
 
 ## The monitor, the audit and repairs
 
@@ -75,6 +78,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [audit-at-once](audit-at-once.md) | Without waiting for a new block, an audit takes 47 to 60 ms in place of 8 to 12 s. |
 | [debts-by-position](debts-by-position.md) | A repair strikes debts by position, with no replay of a creditor's history. A payout made twice is set off until a refill. |
 | [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | Six bugs were fixed. In one, a monitor with the file from before a move paused no theft. |
+| [watching-fills-and-parcels](watching-fills-and-parcels.md) | A repair matches a fast deposit by its lot, and the monitor finds a repayment without a fill and a short Forwarder. |
 
 ## Deploying and operating
 
@@ -91,6 +95,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [admin-sending](admin-sending.md) | Each role acts through an `Executor` that runs a command once. One nonce for each call was not enough. |
 | [takeover](takeover.md) | A takeover of version 1 reads the old audit's report, and replaces every service in place except the monitors, which overlap. |
 | [admin-review](admin-review.md) | Ten faults were fixed. In one, a stolen admin could stop its own replacement for good. |
+| [network-file](network-file.md) | A network file lists deployment files by name, and each service runs its old core once for each route. |
 
 ## The clients and the web app
 
@@ -111,6 +116,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [paying-a-file-review](paying-a-file-review.md) | A second reading of `trestle pay` found seven faults. Each machine now archives its runs, and a changed reference is refused. |
 | [one-payer](one-payer.md) | A payroll names its payer, and the searches for other payers are deleted. |
 | [any-bridge-as-recipient](any-bridge-as-recipient.md) | One simulated call recognizes any bridge's contracts among 256 recipients. |
+| [client-engine](client-engine.md) | The client is a thin layer over three packages, and a text is paid on one route. |
+| [rows-across-payers](rows-across-payers.md) | A payroll follows whoever has paid a row, and never calls a stranger's payment its own. |
 
 ## The API
 
@@ -126,6 +133,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [index-review](index-review.md) | The old and the new storage gave about 10,700 equal answers. Four faults were fixed. |
 | [reviewing-the-api](reviewing-the-api.md) | Four bugs were fixed. In one, a debt was called final too early. |
 | [statements-review](statements-review.md) | One invented fee change could stall the indexer for good, and an export that was cut off could look whole over HTTP/1.0. Both are fixed. |
+| [one-gatherer](one-gatherer.md) | The client and the API collect a transfer's facts with one piece of code. |
+| [following-fills-and-legs](following-fills-and-legs.md) | Fills and second legs have ends of their own, so that no old receiver credits a wrong sum. |
 
 ## The gateway
 
@@ -153,6 +162,9 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [damaged-pages](damaged-pages.md) | SQLite's pages have checksums, and PostgreSQL has a second record of each key. |
 | [payments-in-doubt](payments-in-doubt.md) | After a too-deep reorg the gateway stops what is in doubt, and lists it for a person. |
 | [gateway-simulation](gateway-simulation.md) | Whole replicas run in a seeded simulation, against the rules that a key pays once and an end never changes. |
+| [payment-machine](payment-machine.md) | A payment's whole life is one pure function. |
+| [gateway-way-in](gateway-way-in.md) | Payments are accepted without a lock, and each route has its own tables. |
+| [screening](screening.md) | A hook can hold a payment and decide later, so the gateway no longer guesses which payments hang it. |
 
 ## Speed and capacity
 

@@ -80,7 +80,7 @@ func DefaultConfig() Config {
 	return Config{
 		Patience: service.Duration{Duration: 2 * time.Second},
 		Ashgrove: ledger(40_000),
-		Onward:   OnwardConfig{MaxVaultFeeGwei: 100_000},
+		Onward:   OnwardConfig{MaxVaultFeeGwei: 5_000_000},
 		Brindle:  RouteConfig{LedgerConfig: ledger(36_000)},
 	}
 }
