@@ -46,7 +46,7 @@ A payroll that took a used row for a paid one would be wrong. `testARefundedRowS
 ## Against what was asked
 
 - **`deploy` creates none of the optional parts.** A bridge that moves today needs a second move for fees, fills, rows and onward transfers, although the aim was to move once.
-- A mint and a signed burn on a new bridge cost 21,752, against a target of 21,500. Fills add 137 to a mint with its own header, against 20. The other targets are met.
+- A mint and a signed burn on a new bridge cost 21,752 at the time, against a target of 21,500. Fills add 137 to a mint with its own header, against 20. The other targets are met.
 - The Vault and the Minter have over 4,000 bytes to spare, and so has each module.
 - For routes, fast deposits and a gateway's fees, only findings 7 and 11 were missing from the contracts. With an issuer's token or that of version 1, a fee needs an allowance.
 
@@ -71,7 +71,10 @@ No test noticed if a wind-down went on minting, either: each test's deposit had 
 
 Foundry has no state gas, so `Parking`'s mutants were also run against `lab/gas`, where 6 of 10 survived. `Parking.t.sol` now reaches that code by making the probed slots cheap.
 
-**Not run:** `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Claims`, `Shares`, `Module`, `Filling`, `Offering`, `Spooling`, `OnwardBurns`, `OnwardDeposits`, `SignedBurns`, `Lots`, `Wire` and `Words`.
+A later run removed 138 guards of `Filling`, `Offering`, `Spooling`, `OnwardBurns`, `OnwardDeposits`, `Module`, `Lots`, `SignedBurns`, `Claims` and `Shares`, and of the lines of `Mints` and `Delivery` that had changed. Four went unnoticed, and each now has a test.
+Two mattered: without one a fast deposit spent the daily cap by its header's hash, and without the other it would have been refunded from 26 hours after a move.
+
+**Not run:** `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Wire` and `Words`.
 The tool removes nothing inside assembly, so it says nothing of the loops.
 
 One run was thrown away. After a filtered build through a wrapper that compiles in parallel, `forge test` ran 80 tests in place of about 680 and said nothing, so even the check of signatures seemed to be spare.

@@ -106,8 +106,10 @@ contract PartsTest is Fixture {
         caller.add(address(vault), abi.encodeCall(vault.depositRows, (Offer(0, 0), batch)));
         caller.add(address(vault), abi.encodeCall(vault.depositOrder, (depositing, a, "")));
         caller.add(address(vault), abi.encodeCall(vault.depositOnward, (BRINDLE, "")));
+        IDelivery.Attestation memory attestation;
+        caller.add(address(vault), abi.encodeCall(vault.claimRoom, (0, attestation)));
         vault.sweepFees();
-        vm.assertEq(caller.refusals(), 4);
+        vm.assertEq(caller.refusals(), 5);
 
         caller.add(address(minter), abi.encodeCall(minter.burnRows, (ASHGROVE, batch)));
         caller.add(address(minter), abi.encodeCall(minter.burnOrder, (burning, a)));
