@@ -24,6 +24,7 @@ import (
 var (
 	lasts  = flag.Duration("lasts", 36*time.Second, "how long each load lasts")
 	stored = flag.Int("stored", 40_000_000, "the payments that a large database has")
+	dumps  = flag.Duration("dumps", 4*time.Minute, "how long a backup holds its snapshot before the load is measured again")
 )
 
 // pay sends one new payment, to the replicas in turn, and reports whether it was acknowledged before ctx ended.
@@ -135,7 +136,7 @@ func BenchmarkWebhooks(b *testing.B) {
 }
 
 // BenchmarkLargeDatabase has rows that belong to no payment in every index that is written at random. It measures before
-// a session takes a snapshot, as pg_dump does, and again when that is four minutes old.
+// a session takes a snapshot, as pg_dump does, and again when that is some minutes old.
 func BenchmarkLargeDatabase(b *testing.B) {
 	r := newRig(b, setup{replicas: 2})
 	for _, replica := range r.running {
@@ -157,7 +158,7 @@ func BenchmarkLargeDatabase(b *testing.B) {
 	r.play(600, 24*time.Second)
 	r.measure(600, "")
 	must.Get(conn.Exec(b.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT 1"))
-	r.play(600, 4*time.Minute)
+	r.play(600, *dumps)
 	r.measure(600, "dump-")
 }
 
