@@ -59,6 +59,7 @@ Deferred payments and held ends are still read past their dead rows. Those grow 
 ## Webhooks
 
 Each replica reads and encodes an event once, and keeps the last 32 MB. A request only points to its events until it is sent. Senders share half of the cores, and one commit has the positions of all of a replica's webhooks, under a lock of their own.
+With the collector at 400% and no limit on the heap, a leader reached 1,169 MiB. It now runs at 100%, with 128 MB of ballast that is never touched.
 
 ## Failover
 
@@ -68,6 +69,36 @@ A new connection tried the hosts in turn, and waited 2 s for a dead one. It now 
 
 A replica that met a damaged page answered 503 at once, but `/readyz` showed what a loop had found up to 250 ms before. It now reads the store's last fault itself.
 
+## Measured
+
+[lab/gatewayload](../lab/gatewayload/doc.go) runs a release's own programs. Each figure is **one run on a shared machine**, whose load was 25 to 115 on 32 cores, so all are rough. The changes were not timed apart.
+The first three rows had all cores, with two for each replica. The others had four cores for everything, with the ledgers and the load.
+
+| | 47ddc915 | Now | Target |
+| --- | --- | --- | --- |
+| The most a second at a p99 of 100 ms, with one replica and with three | 2,000 and 4,000 | 4,000 and 4,000 | 20,000, and twice one replica's |
+| The first rate with a p99 over a second | 8,000 and 6,000 | 13,000 and 13,000 | |
+| p99 at 3,000 a second, with the database 10 ms away | 3,602 ms | 55 ms | 100 ms |
+| p99 at 600 a second, with 20,000 API keys | 4,674 ms | 37 ms | 50 ms |
+| The same with 100 webhooks that each get every event | over 1% not acknowledged | 130 ms, and the webhooks fell behind | 50 ms |
+| The same with 20,000,000 rows, and then with a snapshot two minutes old | not run | 33 ms and 56 ms; 0.50 and 0.53 cores of PostgreSQL | 50 ms with 40,000,000 |
+| From the first commit that Patroni's new primary confirms to the first acknowledgement | not run | under 0.1 s, after 22 to 23 s of Patroni's | 2 s |
+
+**The peak is not shown.** The machine had no idle cores, so those runs say nothing about how replicas add up.
+
+The store alone, in `BenchmarkLoad` on four cores, pays for this in CPU and log:
+
+| | Before | After |
+| --- | --- | --- |
+| PostgreSQL at 12,000 a second: p99 | 206 ms | 61 ms |
+| CPU for a payment, in the gateway and in the server | 74 and 73 µs | 96 and 108 µs |
+| Bytes of tables, with dead arrivals, and of log | 475 and 807 | 615 and 1,050 |
+| SQLite at 3,000 a second: p99, and CPU for a payment | 40 ms, 274 µs | 37 ms, 335 µs |
+
+Gateways of 530cbd75 and 47ddc915 were killed with 330 payments in five statuses, on SQLite and on PostgreSQL. The new one gave every repeat its ID and time, kept the events and the day's spending, and paid each payment once.
+
 ## What went wrong
 
 The goroutine that gathers groups counted one after it had handed it on. No unit test and no seed showed that. `lost-primary.toml` did after 22 s, as a panic.
+That run was cut short before its large deposits were final, so it has no verdict. Its slowest request took 44 s, of which Patroni took 31.
+A light copy with 100 accounts, 130 s and a sixth of the load passed after the fix.
