@@ -47,17 +47,18 @@ The floor is half of Ashgrove's block and one of Brindle's at the median, 7 s, a
 | Signing and sending | 0.03 |
 
 In `fast-wallets` that gave 7.9 s and 14.1 s, so most fills missed Brindle's first block. There the lab also needs time to build Ashgrove's block, 0.24 s in the light network, and for a second validator to import it.
+`fast`, whose deposits come in a gateway's lots of 96, gave 7.7 s and 13.6 s for 84,900 of them.
 A formula in place of the estimates would save 0.16 s. It was not built, because a fill's gas depends on the token, the fork, new holders and a rollup's price of data.
 In that run, two competing fillers spent 41,600 gas a deposit between them. A lone fill of 100 separate deposits costs 37,600 each, without new holders.
 
 ## What the simulation found
 
-No seed found a fault in the filler within the bridge's assumptions. These did show:
+Seeds 200,000 to 209,999 pass. No seed found a fault in the filler within the bridge's assumptions. These did show:
 - **A staged case:** a lot that it had filled itself was counted as passed over, if its tokens were then too few to fill it again.
 - **By reading:** under a finality tag 32 blocks become final at once, which looked like a stall. The filler now goes first by what it saw itself.
 - **Two seeds in about 1,000 failed for a fault of the judge.** A too-deep reorg dropped a delivered deposit, a repair let its mint stand, and the deposit then came back and was filled. The bridge mints that deposit again with or without a filler.
   The judge had excused any second mint after such a reorg. It now excuses only the deposits that the repair paid for, by a fill or a mint.
-- **A limit, in one seed of about 2,000.** A reorg as deep as the lane waits can move a lot below the number that was final, so a delayed fill pays a recipient who has been minted. The filler loses that, within its limit.
+- **A limit, in seed 201,220.** A reorg as deep as the lane waits can move a lot below the number that was final, so a delayed fill pays a recipient who has been minted. The filler loses that, within its limit.
   A lower number would make every fill race the delivery that is due in the same block. The judge allows this only for a fill that was signed before such a reorg.
 - **The first faults were too kind.** A search for twelve planted bugs had not ended after nine minutes. With a story that stops deliveries and tightens the limit, 100 seeds found eleven. The missing fence needed a staged case.
   Nine are kept. The others ignored a pause of the Vault, took the head as settled, and believed one node.
