@@ -155,7 +155,7 @@ contract ClaimsTest is AtVault {
         claim(2, 1);
         pass(25 hours);
         vm.assertEq(room(end, 1), 0);
-        vm.assertGe(room(end, 2), 2 * CAP, "a lane does not yield to its own claim");
+        vm.assertGe(end.dailyRoom(2), 2 * CAP, "a lane does not yield to its own claim");
     }
 
     function testADebtLeavesWhatIsKeptAndItsLanesShare(bool isClaimed) public {
