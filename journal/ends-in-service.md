@@ -35,3 +35,9 @@ The gas table now moves its bridges as `deploy` does. With other addresses among
 Each route's Vault is a transaction of one key on the home ledger, and a pause replaces whatever has its nonce. With an account for each contract, the routes' pauses would have replaced one another. They now share one account for each ledger.
 
 The guardian's key could not pause at all: the contract had learned to take the guardian's executor, and the command sent the call around it.
+
+## A second reading of the last savings of gas
+
+The edits to `PackedBurns`, `BurnOrders`, `Delivery`, `Mints` and `Payouts` were read by someone who did not write them, without new tests. Nothing was found.
+The scratch words of `Common` are at the offsets that the loop uses, and the call reverts if the struct is not at its fixed address. No reader of `kinds` asks for the usual kind.
+A void fast entry can now get a meaningless bit in `expired`, which `uncredited &= ~chunk.voided` removes before any refund.

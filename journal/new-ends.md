@@ -161,7 +161,7 @@ Both reviews began once the features were written, and each found a way to take 
 | One command of the guardian's is to pause every route, and it could not pause | It can. A rogue guardian can therefore stop the bridge until it is replaced, where before it could only block changes |
 
 **Not fixed.** A stranger whose row is refunded has used it up and paid nothing. That takes a refused recipient, or 26 hours without a mint. The Vault cannot tell which row a refund is for, short of storing each row's entry and searching for it at every refund.
-So `IRows` has every payer go on to one derived text, and the payroll must check the outcome of a row that another has paid.
+So the payroll [checks the outcome](rows-across-payers.md) of a row that another has paid.
 
 ## Not built
 

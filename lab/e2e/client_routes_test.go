@@ -3,6 +3,7 @@ package e2e
 import (
 	"testing"
 
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/scenario"
@@ -30,8 +31,9 @@ func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
 
 	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
 	w.trestle("balance", friend).Expect(1, "Cedar     99.95 ", "Brindle: cannot tell")
-	thaw()
-	defer w.net.Process(w.net.On(1).Validators(protocol.Brindle)[0].Name).Freeze()()
+	must.NoError(t, thaw())
+	thaw = w.net.Process(w.net.On(1).Validators(protocol.Brindle)[0].Name).Freeze()
+	defer func() { must.NoError(t, thaw()) }()
 	w.trestle("deposit", "5", "--ref", "while cedar is down").Expect(0)
 	w.trestle("burn", "5", "--ref", "while cedar is down").Expect(2, "cannot tell", "--this-route-only")
 	w.trestle("balance", friend).Expect(0, "Brindle   7 ", "Cedar     unknown")

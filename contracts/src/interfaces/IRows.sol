@@ -10,8 +10,7 @@ import {Batch} from "./Types.sol";
 /// payment uses none, so a row must not be paid as one.
 ///
 /// A row stays used if its deposit is refunded, whoever sent it. So a used row is paid only once its payer's deposit, which
-/// has that text in that block, is minted or filled. After a refund, every payer goes on to the row whose text is the
-/// Keccak-256 of this one's, and that too is sent once.
+/// has that text in that block, is minted or filled. After a refund, the payment needs a new text.
 interface IRows {
     /// @notice Who paid a row, and in which block. Both are zero if nobody has.
     struct Payer {
