@@ -47,7 +47,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	delay := capWait + transfer.TagOverrun(forecast.conditions.tagLag)
 	q := Quote{
 		Lane: lane, Confirmations: source.Finality().Required(lane, tips[side].Number+1), Signatures: uint64(status.Destination.Threshold),
-		Paused: status.Source.Paused || status.Destination.Paused, Closed: isClosed(side, source), Successor: s.ledgers[side].successor(source),
+		Paused: status.Source.Paused || status.Destination.Paused, Closed: isClosed(side, source) || source.DepositsClosed, Successor: s.ledgers[side].successor(source),
 		Room: status.Room(lane), Ahead: status.InFlight(lane), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
 		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(delay, time.Duration(request.Lifetime)*time.Second),
 		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),

@@ -109,9 +109,10 @@ func TestReservesCapsAndQuote(t *testing.T) {
 
 func TestAQuoteFitsOnlyIfThePaymentIsTaken(t *testing.T) {
 	for name, change := range map[string]func(*replica){
-		"open":   func(*replica) {},
-		"paused": func(r *replica) { r.OnBoth(bridge.Endpoint.PackPause()) },
-		"closed": func(r *replica) { r.WindDown(); r.Ashgrove.Pass(4); r.Brindle.Pass(4); r.ShareLoss(); r.Resume() },
+		"open":    func(*replica) {},
+		"paused":  func(r *replica) { r.OnBoth(bridge.Endpoint.PackPause()) },
+		"closed":  func(r *replica) { r.WindDown(); r.Ashgrove.Pass(4); r.Brindle.Pass(4); r.ShareLoss(); r.Resume() },
+		"retired": func(r *replica) { r.Must(r.Govern(protocol.Payouts, bridge.Endpoint.PackCloseDeposits())) },
 		"with a minimum": func(r *replica) {
 			terms := r.Status(protocol.Ashgrove).Terms
 			terms.Minimum = big.NewInt(int64(2 * protocol.Unit))

@@ -200,6 +200,8 @@ type State struct {
 	// TokenStopped means that the dollar is paused, or has blocked the Escrow.
 	TokenStopped bool
 	MintStop     bridge.MintStop `json:",omitempty"`
+	// DepositsClosed means that the admin has retired the route.
+	DepositsClosed bool `json:",omitempty"`
 	// HasArchive means that the ledger has the blocks whose facts are in version 1's tables.
 	HasArchive bool `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.

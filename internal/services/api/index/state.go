@@ -50,6 +50,11 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 		if state.Status, books, err = ix.bridge.StatusAndBooks(ctx, at); err == nil {
 			state.MintStop, err = ix.bridge.MintStop(ctx, ix.side, books, at)
 		}
+		if err == nil && ix.side == protocol.Ashgrove {
+			var features bridge.Features
+			features, err = ix.bridge.Features(ctx, state.Status, at)
+			state.DepositsClosed = features.DepositsClosed
+		}
 		return err
 	}, func(ctx context.Context) (err error) {
 		hours, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Inbox, at, bridge.Inbox.PackHourlySpending(), bridge.Inbox.UnpackHourlySpending)
