@@ -22,5 +22,5 @@ The payments of a failed request are retried in lists a quarter as long, four li
 
 ## What it gives up
 
-Good payments among hundreds that all hang the hook now wait for the search, which makes four requests in 5 s. Four among 600 can take ten minutes, where they took 20 s. Payments outside the failed lists do not wait.
-The test of that case now has the hook hold the slow ones, and a new test has one payment that hangs among 600.
+Good payments among hundreds that all hang the hook now wait for the search, which makes four requests in 5 s. Four among 600 can take over 20 minutes, where they took 20 s, so [queue-2](bugs/queue-2.md) is open again. Payments outside the failed lists do not wait.
+Its test is an expected failure. One new test has the hook hold the slow ones, and another has one payment that hangs among 600.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 Test: go test ./internal/tools/payroll -run TestACopyWhosePayerWasChanged
 
 # A copy of a payroll that names another payer is paid again on a machine with no record of the first
@@ -14,4 +14,4 @@ Ends that record a row across all payers close it.
 
 **Second reading.** The test shows the bug. The attempt is an argument, and nothing was built. It is sound that no reader can close this. It does not show that 47ddc915's search, which caught a part, had to go: that part was given up for a simpler design. One more part could be closed, and is: [open-1d](open-1d.md).
 
-**Fix.** The new ends record each row across all payers, and a gateway sends a payroll's rows as such. On the ends of 47ddc915 and 530cbd75, a file must still name its payer rightly.
+**Fixed in part.** The new ends record each row across all payers, and a gateway sends a payroll's rows as such. On the ends of 47ddc915 and 530cbd75, a file must still name its payer rightly. The test on those ends is an expected failure.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 Test: go test ./internal/services/gateway/dispatch -run TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer
 
 # A payment waited its turn among those on which the screening hook timed out
@@ -15,3 +15,6 @@ Only a payment that has failed alone waits for one of six places. The rationing 
 **Test.** It fails without the fix.
 
 **Cost.** A hook that hangs can have up to 1,000 more requests open for each queue, once for each payment and leader.
+
+**Reopened.** The fix above was removed for [dock-1c](dock-1c.md), as [screening.md](../screening.md) explains, and this test with it. The manual of 47ddc915 promised that such payments are asked about alone, at up to 200 a second.
+In the test, two good payments among 600 had 20 s, and one of them is now still queued after 20 simulated minutes. The test is back as an expected failure. A hook that answers `hold` in place of hanging avoids it.

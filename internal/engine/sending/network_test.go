@@ -22,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -134,6 +135,19 @@ func TestATextPaysOnOneRoute(t *testing.T) {
 				r.Error("a text that cedar has paid passes for cancelled")
 			}
 		}
+	})
+}
+
+func TestATextThatIsSignedForOneRouteIsNotPaidOnAnotherToo(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		order := Deposit(bob, 5*dollar, "rent")
+		signed := r.sign(order)
+		must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
+		var found error
+		if _, err := r.Submit(r.ctx, sponsor, signed); err == nil {
+			found = errors.New("it is paid on both routes")
+		}
+		knownbug.Expect(r.T, "two-routes-1", "both routes", found)
 	})
 }
 

@@ -77,6 +77,18 @@ func TestEachRouteFindsItsOwnRecordInMergedFolders(t *testing.T) {
 	}
 }
 
+func TestATakeoverLeavesTheOldRecordWholeAndStartsItsOwn(t *testing.T) {
+	dir := t.TempDir()
+	must.NoError(t, os.CopyFS(dir, os.DirFS("testdata/9d57691")))
+	old, heir := folderOf(t, dir, 0), folderOf(t, dir, 0)
+	ends := &heir.deployment
+	ends.Ashgrove.Version1, ends.Ashgrove.Bridge = ends.Ashgrove.Bridge, common.Address{0xa, 0xff}
+	ends.Brindle.Version1, ends.Brindle.Bridge = ends.Brindle.Bridge, common.Address{0xb, 0xff}
+	expectRecord(t, heir, Record{})
+	must.NoError(t, heir.store(protocol.Deposits).Save(0, signedUpTo(200)))
+	expectRecord(t, old, oldRecord)
+}
+
 func TestADamagedRecordStopsOnlyItsOwnRoute(t *testing.T) {
 	for name, damaged := range map[string]func(*routeFolder) string{
 		"in its folder, beside an older one": (*routeFolder).path,

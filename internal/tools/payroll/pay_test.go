@@ -177,8 +177,14 @@ func TestALookUpThatTheNodesFailIsMadeAgain(t *testing.T) {
 }
 
 func TestBatchesThatTogetherOutlastTheCapsAreNotSent(t *testing.T) {
-	withoutRows(t, func(o *office) { // A row has the longest lifetime, which these caps do not outlast.
-		const daily = 500_000 * dollar
+	t.Run("without rows", func(t *testing.T) { withoutRows(t, outlastTheCaps(0)) })
+	t.Run("as rows, which live a day longer", func(t *testing.T) { inOffice(t, outlastTheCaps(1_000)) })
+}
+
+// outlastTheCaps sends payments of which 1,000 fill a daily cap. Their lifetime has room for some more than that.
+func outlastTheCaps(more int) func(*office) {
+	return func(o *office) {
+		const daily = 400_000 * dollar
 		o.With(func(w *audittest.World) {
 			w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(bridge.PackCaps(protocol.CapLimits{Daily: daily, Burst: 1 << 50, Refill: time.Hour}))))
 		})
@@ -189,15 +195,15 @@ func TestBatchesThatTogetherOutlastTheCapsAreNotSent(t *testing.T) {
 			}
 			return text
 		}
-		o.refuses(rows("a", 1_100), "caps would hold")
-		slow := must.Get(o.plan(rows("a", 700)))
+		o.refuses(rows("a", more+1_100), "caps would hold")
+		slow := must.Get(o.plan(rows("a", more+700)))
 		o.moveToAnotherFolder()
 		o.pay(rows("b", 350))
 		if err := slow.Pay(o.ctx); err == nil || !strings.Contains(err.Error(), "caps would hold") {
 			o.t.Errorf("the run gives %v", err)
 		}
 		o.expectSent(350)
-	})
+	}
 }
 
 func TestARowOfWhichAWindDownPaysAPartIsNotCalledPaid(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -129,6 +130,16 @@ func TestACopyWhosePayerWasChangedFromAGatewaysIsNotPaidAgain(t *testing.T) {
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
 		o.Options = own
 		must.NoError(o.t, o.paysAgain("ANA,5,a\n"))
+	})
+}
+
+func TestACopyWhosePayerWasChangedIsRefusedWhereNoRowsAreRecorded(t *testing.T) {
+	withoutRows(t, func(o *office) {
+		own := o.Options
+		o.useGateway(1_000)
+		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
+		o.Options = own
+		knownbug.Expect(o.t, "open-1b", "paid again", o.paysAgain("ANA,5,a\n"))
 	})
 }
 

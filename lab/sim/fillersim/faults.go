@@ -1,6 +1,8 @@
 package fillersim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -203,7 +205,7 @@ func (w *world) deepReorg() func() {
 		return []evmtest.Tx{tx}
 	})
 	for _, p := range w.payments {
-		p.isUnguarded = p.isSigned
+		p.unguarded = slices.Collect(maps.Values(p.signed))
 	}
 	return func() {
 		w.bridge.OnBoth(bridge.Endpoint.PackPause())

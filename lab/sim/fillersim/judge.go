@@ -41,6 +41,7 @@ type books struct {
 type credit struct {
 	from   common.Address
 	amount protocol.Amount
+	tx     common.Hash
 }
 
 func (w *world) readBooks() books {
@@ -53,7 +54,7 @@ func (w *world) readBooks() books {
 			switch log.Topics[0] {
 			case transferTopic:
 				if to := common.BytesToAddress(log.Topics[2][:]); w.payments[to] != nil && block.Number > w.payments[to].writtenOff {
-					b.credits[to] = append(b.credits[to], credit{common.BytesToAddress(log.Topics[1][:]), protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())})
+					b.credits[to] = append(b.credits[to], credit{common.BytesToAddress(log.Topics[1][:]), protocol.Amount(common.BytesToHash(log.Data).Big().Uint64()), log.TxHash})
 				}
 			case bridge.RepaidTopic:
 				event := must.Get(bridge.Minter.UnpackRepaidEvent(&log))
@@ -134,7 +135,7 @@ func (w *world) judgeBlocks() {
 	for recipient, credits := range b.credits {
 		p := w.payments[recipient]
 		switch {
-		case len(credits) > 1 && (!p.isUnguarded || slices.ContainsFunc(credits[1:], func(c credit) bool { return c.from == common.Address{} })):
+		case slices.ContainsFunc(credits[1:], func(c credit) bool { return !slices.Contains(p.unguarded, p.signed[c.tx]) }):
 			w.fail(creditedTwice, "%s got %v", recipient, credits)
 		case credits[0].from == common.Address{} && credits[0].amount != p.amount, credits[0].amount < p.cost():
 			w.fail(moneyLost, "%s got %v of %s", recipient, credits, p.amount)
@@ -186,7 +187,10 @@ func (w *world) judgeSigning(from common.Address, tx *types.Transaction) {
 				continue
 			}
 			w.reached["fill signed"]++
-			p.isSigned = true
+			if p.signed == nil {
+				p.signed = map[common.Hash]string{}
+			}
+			p.signed[tx.Hash()] = string(tx.Data())
 			if why := w.objection(h, p); why != "" {
 				w.fail(badFill, "%s signed a fill of %s for %s, although %s", from, p.amount, recipient, why)
 			}

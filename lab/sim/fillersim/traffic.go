@@ -33,8 +33,9 @@ type payment struct {
 	confirmations uint64
 	// writtenOff is the destination's last block before a repair let its mint stand without a deposit.
 	writtenOff uint64
-	// isSigned says that a filler has signed a fill of it. If a too-deep reorg follows, the number in that fill no longer guards it.
-	isSigned, isUnguarded bool
+	// signed has the calldata of its fills, by transaction. Those from before a too-deep reorg are unguarded, since their number no longer holds.
+	signed    map[common.Hash]string
+	unguarded []string
 }
 
 func (p *payment) cost() protocol.Amount {

@@ -18,30 +18,45 @@ import (
 func TestEveryMissingLogIsCaught(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		f.everything()
-		hidden := map[common.Hash]bool{}
-		for _, side := range protocol.Sides {
-			ledger := f.ledger(side)
-			for _, block := range ledger.Blocks {
-				for _, log := range block.Logs {
-					if !slices.Contains(bridge.TransferTopics, log.Topics[0]) {
-						continue
-					}
-					hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool {
-						// Any log of the same table of recipients would serve.
-						return reflect.DeepEqual(other, log) || (hasTopic(log, bridge.RecipientsTopic) && slices.Equal(other.Topics, log.Topics))
-					}
-					if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
-						t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)
-					}
+		if tried, plain := f.hideEachLog(bridge.TransferTopics), 11; tried != plain {
+			t.Errorf("%d of the %d kinds of event about plain transfers were tried", tried, plain)
+		}
+	})
+}
+
+// A missing fill or repayment shows only in a comparison of nodes.
+func TestAMissingLogOfLotsOrParcelsIsCaught(t *testing.T) {
+	f := withEveryone(t)
+	f.UseEverything(func() {})
+	topics := []common.Hash{bridge.LotsGivenTopic, bridge.HeldTopic, bridge.NotForwardedTopic}
+	if tried := f.hideEachLog(topics); tried != len(topics) {
+		t.Errorf("only %d of %d kinds of event were tried", tried, len(topics))
+	}
+}
+
+// hideEachLog has the nodes omit each log of some kinds in turn, and returns how many kinds there were.
+func (f *fixture) hideEachLog(topics []common.Hash) int {
+	hidden := map[common.Hash]bool{}
+	for _, side := range protocol.Sides {
+		ledger := f.ledger(side)
+		for _, block := range ledger.Blocks {
+			for _, log := range block.Logs {
+				if !slices.Contains(topics, log.Topics[0]) {
+					continue
+				}
+				hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool {
+					// Any log of the same table would serve.
+					return reflect.DeepEqual(other, log) || (slices.Contains(bridge.TableTopics, log.Topics[0]) && slices.Equal(other.Topics, log.Topics))
+				}
+				if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
+					f.t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)
 				}
 			}
-			ledger.Hide = nil
 		}
-		if plain := 11; len(hidden) < plain {
-			t.Errorf("only %d of the %d kinds of event about plain transfers were tried", len(hidden), plain)
-		}
-		f.now() // An honest node puts it right.
-	})
+		ledger.Hide = nil
+	}
+	f.now() // An honest node puts it right.
+	return len(hidden)
 }
 
 // The node says that a parked payout was skipped, and hides its payment, so every total is right.

@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 func TestHundredsOfPaymentsOnWhichTheHookTimesOutHoldUpNoDeferredOne(t *testing.T) {
@@ -201,5 +202,27 @@ func TestAPaymentAmidThoseThatHangGetsItsAnswerFromAHookThatRefusesSentOnes(t *t
 func TestAHookThatComesBackAmidLoneRequestsIsNotSwamped(t *testing.T) {
 	inWorld(t, func(w *world) {
 		must.NoError(w, w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
+	})
+}
+
+func TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
+				service.Sleep(ctx, 5*time.Second)
+				return nil, context.DeadlineExceeded
+			}
+			return screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })(ctx, candidates)
+		}
+		requests := slices.Repeat([]payments.Request{instant("odd")}, 600)
+		requests[1], requests[300], requests[301], requests[302] = instant("allow"), instant("allow"), instant("deny"), instant("hold")
+		ids := w.accept(requests...)
+		w.start("a")
+		time.Sleep(20 * time.Second)
+		var found error
+		if slices.ContainsFunc([]int{1, 300}, func(i int) bool { return must.Get(w.db.Get(w.Context(), ids[i])).Status != payments.Succeeded }) {
+			found = errors.New("a good payment waits among those that hang")
+		}
+		knownbug.Expect(w, "queue-2", "waits among", found)
 	})
 }

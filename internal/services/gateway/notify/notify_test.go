@@ -163,6 +163,20 @@ func TestReplicasTakeTurnsAndKeepEachPaymentsEventsInOrder(t *testing.T) {
 	}
 }
 
+func TestAWebhookWhoseEventsWerePrunedSaysSoAndGoesOn(t *testing.T) {
+	f := newFixture(t, func(http.ResponseWriter, int) {})
+	f.pay("old", 2)
+	first := ok(f.store.Events(t.Context(), 0, 1))[0].Number
+	ok(0, f.store.Prune(t.Context(), -time.Hour))
+	feed := ok(f.store.LeaseFeed(t.Context(), "books", "replica", time.Minute))
+	ok(0, feed.Save(t.Context(), first))
+	s := source{Feed: feed, events: &stream{read: f.store.DB.Events, reading: make(chan struct{}, 1)}}
+	if _, err := s.Next(t.Context(), 10); err == nil || !strings.Contains(err.Error(), "were pruned") {
+		t.Errorf("it gives %v", err)
+	}
+	ok(s.Next(t.Context(), 10))
+}
+
 func TestARefusedRequestIsRepeatedWhenTheReceiverSays(t *testing.T) {
 	t.Parallel()
 	recovered := make(chan struct{})
