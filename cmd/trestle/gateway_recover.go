@@ -33,7 +33,7 @@ func recoverCommand() *cobra.Command {
 		},
 	}
 	file.register(command, true)
-	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose idempotency keys are in this `file`, one on each line")
+	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose IDs or idempotency keys are in this `file`, one on each line; a key names only the company's own")
 	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
 	command.Flags().BoolVar(&options.OpenLimits, "open-limits", false, "let API keys with daily limits go on today, although what they have spent may be lost")
 	registerNewSince(command.Flags(), &options.NewSince, "what is queued or still to come")

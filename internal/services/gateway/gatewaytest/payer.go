@@ -115,7 +115,7 @@ func (p *Payer) Await(status payments.Status, reason string, submissions ...stor
 	p.t.Helper()
 	deadline := time.Now().Add(3 * time.Minute)
 	for len(submissions) > 0 {
-		switch got = must.Get(p.Store.Get(p.t.Context(), store.IDOf(submissions[0].Key))); {
+		switch got = must.Get(p.Store.Get(p.t.Context(), store.IDIn(submissions[0].Account, submissions[0].Key))); {
 		case got.Status == status && got.Reason.Code == reason:
 			submissions = submissions[1:]
 		case got.Status.Ended() || time.Now().After(deadline):

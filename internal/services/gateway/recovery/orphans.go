@@ -89,7 +89,7 @@ func (c Config) doubtEarlier(ctx context.Context, say func(string, ...any)) erro
 		if !isUnsent(p, found) || !p.Created.Before(c.NewSince) {
 			return nil
 		}
-		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+		say("in doubt, because it is older than a repair whose logs the nodes lack: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 		return c.Store.Review(ctx, store.KeyID(p), payment.Doubted{Why: payment.BeforeUnreadRepair})
 	})
 }

@@ -24,7 +24,7 @@ type Config struct {
 	Client *sending.Client
 	Key    client.Key
 	Store  *store.Store
-	// Cancel has the idempotency keys of payments that were cancelled, or failed, in the data that was lost.
+	// Cancel names payments that were cancelled, or failed, in the data that was lost: by their IDs, or the company's own by their idempotency keys.
 	Cancel []string
 	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
 	PayQueued bool

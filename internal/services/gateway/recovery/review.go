@@ -31,7 +31,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 	for _, status := range []payments.Status{payments.Failed, payments.Cancelled} {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
-				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
+				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", keyOf(p), status, p.Amount, p.Recipient)
 				return c.Store.Review(ctx, store.KeyID(p), payment.FoundPaid{})
 			} else if found == store.EndedOtherwise {
 				return c.Store.EndRecovered(ctx, store.KeyID(p))
@@ -45,17 +45,17 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 	var cancelled, doubted, left int
 	var ended []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		isListed := c.isListed(p.IdempotencyKey)
+		isListed := c.isListed(p)
 		if found == store.Ended {
 			if ended = append(ended, store.KeyID(p)); isListed {
 				cancelled++
 			}
-			say("ended unpaid before the loss: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			say("ended unpaid before the loss: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 			return nil
 		}
 		if found == store.Orphaned {
 			ended = append(ended, store.KeyID(p))
-			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 			return nil
 		}
 		if found == store.Made || p.Refill || payment.IsWithheld(p.Reason) {
@@ -66,14 +66,14 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			return nil
 		}
 		if found == store.KeyUsed {
-			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
+			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", keyOf(p), p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.KeyID(p))
 		}
 		if found == store.Doubtful {
 			if isListed {
 				doubted++
 			}
-			say("in doubt, because a repair has let a like payment stand: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			say("in doubt, because a repair has let a like payment stand: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 			return c.Store.Review(ctx, store.KeyID(p), payment.Doubted{Why: payment.LikeLostOrphan})
 		}
 		if isListed && p.LedgerReference != "" {
@@ -88,7 +88,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			return c.Store.CancelRecovered(ctx, store.KeyID(p))
 		}
 		if left++; !c.PayQueued {
-			say("queued: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			say("queued: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 		}
 		return nil
 	})
@@ -115,7 +115,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 func (c Config) mayBeMade(ctx context.Context, p payments.Payment, say func(string, ...any)) (bool, error) {
 	switch err := treasury.New(treasury.Config{Client: c.Client, Key: c.Key}).CheckUnpaid(ctx, p); {
 	case errors.Is(err, store.ErrNotCancellable) || lacksLogs(err):
-		say("WARNING: %q is not cancelled, because its ledger reference is used: %v", p.IdempotencyKey, err)
+		say("WARNING: %q is not cancelled, because its ledger reference is used: %v", keyOf(p), err)
 		return true, nil
 	case errors.Is(err, client.ErrRefused): // It is an unused reference that no client would pay.
 		return false, nil
@@ -124,13 +124,24 @@ func (c Config) mayBeMade(ctx context.Context, p payments.Payment, say func(stri
 	}
 }
 
-// isListed reports whether Cancel, which Run has sorted, has a key in either spelling.
-func (c Config) isListed(key string) bool {
-	both := store.Spellings(key)
-	return slices.ContainsFunc(both[:], func(spelling string) bool {
-		_, is := slices.BinarySearch(c.Cancel, spelling)
+// isListed reports whether Cancel, which Run has sorted, has a payment's ID, or a key of the company's own in either spelling.
+func (c Config) isListed(p payments.Payment) bool {
+	names := []string{p.ID}
+	if both := store.Spellings(p.IdempotencyKey); p.Account == "" {
+		names = append(names, both[:]...)
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, is := slices.BinarySearch(c.Cancel, name)
 		return is
 	})
+}
+
+// keyOf tells the operator whose key a payment has, and how to cancel a partner's.
+func keyOf(p payments.Payment) string {
+	if p.Account == "" {
+		return p.IdempotencyKey
+	}
+	return fmt.Sprintf("%s of the account %s (%s)", p.IdempotencyKey, p.Account, p.ID)
 }
 
 func lacksLogs(err error) bool { return errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err) }
@@ -148,7 +159,7 @@ func (c Config) each(ctx context.Context, status payments.Status, visit func(_ p
 			err = c.findOrders(ctx, page.Payments, findings)
 		}
 		for i := 0; i < len(page.Payments) && err == nil; i++ {
-			err = visit(page.Payments[i], findings[page.Payments[i].IdempotencyKey])
+			err = visit(page.Payments[i], findings[store.KeyID(page.Payments[i])])
 		}
 		if filter.Cursor = page.Next; err != nil || page.Next == "" {
 			return err
@@ -157,13 +168,13 @@ func (c Config) each(ctx context.Context, status payments.Status, visit func(_ p
 }
 
 // findOrders adds the customers' orders whose references have made their payments. No batch of the treasury shows those.
-func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findings map[string]store.Finding) error {
+func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findings map[store.ID]store.Finding) error {
 	var noting sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookUpsAtOnce)
 	noted := maps.Clone(findings)
 	for i := range shown {
-		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Stopped, store.Orphaned}, noted[p.IdempotencyKey]) {
+		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Stopped, store.Orphaned}, noted[store.KeyID(*p)]) {
 			group.Go(func() error {
 				order, err := c.Store.Order(ctx, store.KeyID(*p))
 				if err != nil {
@@ -182,7 +193,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 					return fmt.Errorf("look up the order of %q: %w", p.IdempotencyKey, err)
 				}
 				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
-					findings[p.IdempotencyKey] = store.Made
+					findings[store.KeyID(*p)] = store.Made
 				}
 				return nil
 			})

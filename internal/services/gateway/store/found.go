@@ -219,10 +219,10 @@ const (
 	Doubtful               // It is like an orphan whose key is lost.
 )
 
-// Findings returns what a recovery has found of each of some payments, by its key.
-func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[string]Finding, error) {
+// Findings returns what a recovery has found of each of some payments, by its KeyID. Two accounts can have the same key.
+func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[ID]Finding, error) {
 	ids := mapped(shown, func(p payments.Payment) int64 { id := KeyID(p); return short(id[:]) })
-	return reading(ctx, s, func(t *session) (map[string]Finding, error) {
+	return reading(ctx, s, func(t *session) (map[ID]Finding, error) {
 		stored, err := t.selectPayments("id = ANY($1)", ids)
 		if err != nil {
 			return nil, err
@@ -239,20 +239,20 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		if err = cmp.Or(err, t.loadSlots(seqsOf(stored)...)); err != nil {
 			return nil, err
 		}
-		findings := map[string]Finding{}
+		findings := map[ID]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
-				findings[p.Key] = [...]Finding{payment.WasCancelling: Withheld, payment.WasDenied: Stopped, payment.WasCancelled: Ended, payment.WasFailed: Ended, payment.WasSupplanted: Ended, payment.WasSucceededOrphan: Orphaned}[min(n.fate(p), payment.WasSucceededOrphan)]
-				if at := t.slot(p.Seq).stage; findings[p.Key] == Ended && at.isUnpaid() && (at == cancelled) != (n.fate(p) == payment.WasCancelled) {
-					findings[p.Key] = EndedOtherwise
+				findings[p.ID] = [...]Finding{payment.WasCancelling: Withheld, payment.WasDenied: Stopped, payment.WasCancelled: Ended, payment.WasFailed: Ended, payment.WasSupplanted: Ended, payment.WasSucceededOrphan: Orphaned}[min(n.fate(p), payment.WasSucceededOrphan)]
+				if at := t.slot(p.Seq).stage; findings[p.ID] == Ended && at.isUnpaid() && (at == cancelled) != (n.fate(p) == payment.WasCancelled) {
+					findings[p.ID] = EndedOtherwise
 				}
 			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
-				findings[p.Key] = Made
+				findings[p.ID] = Made
 			} else if isFound {
-				findings[p.Key] = KeyUsed
-			} else if findings[p.Key] == NotFound && orphans.doubt(p) != nil {
-				findings[p.Key] = Doubtful
+				findings[p.ID] = KeyUsed
+			} else if findings[p.ID] == NotFound && orphans.doubt(p) != nil {
+				findings[p.ID] = Doubtful
 			}
 		}
 		return findings, nil

@@ -18,7 +18,7 @@ func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
 		made := ok(f.term.Queued(f.Context(), Deposits, 1))[0]
 		f.judge(Verdict{Seq: made.Seq, Reason: payments.Reason{Code: "screening_denied"}})
 		isFound := func() bool {
-			return ok(f.Findings(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))["1"] == Made
+			return ok(f.Findings(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))[IDOf("1")] == Made
 		}
 
 		read := Recovery{Cut: reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 9}}
