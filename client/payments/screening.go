@@ -18,6 +18,8 @@ type Screening struct {
 type Candidate struct {
 	ID             string             `json:"id"`
 	IdempotencyKey string             `json:"idempotency_key"`
+	Account        string             `json:"account,omitempty"` // whose key that is, unless it is the company's own
+	Route          string             `json:"route"`
 	Created        time.Time          `json:"created"`
 	Direction      protocol.Direction `json:"direction"`
 	Speed          Speed              `json:"speed"`

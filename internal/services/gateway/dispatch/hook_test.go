@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
@@ -59,6 +60,21 @@ func TestTheHookGetsEveryCandidateInSmallRequests(t *testing.T) {
 		if w.succeed(ids[len(ids)-1]); asked.Load() != int64(len(ids)) {
 			w.Errorf("it was asked about %d", asked.Load())
 		}
+	})
+}
+
+func TestTheHookIsToldAPaymentsAccountAndRoute(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = screenBy(func(c payments.Candidate) payments.Action {
+			if c.Account != "acme" || c.Route != "brindle" {
+				w.Errorf("it was told the account %q and the route %q", c.Account, c.Route)
+			}
+			return payments.Allow
+		})
+		partners := store.Payment{Account: "acme", Key: "1", Queue: store.Instant, Request: instant("")}
+		must.Get(w.db.Accept(w.Context(), []store.Submission{{Payment: partners}}))
+		w.start("a")
+		w.succeed(store.IDIn("acme", "1"))
 	})
 }
 

@@ -104,7 +104,7 @@ func (s *screen) forget(plan Plan) {
 }
 
 // round asks about the first of some lists of payments, as many as it has time for. It may be called from any goroutine.
-func (ask Screener) round(ctx context.Context, lists [][]store.Payment) (all round) {
+func (ask Screener) round(ctx context.Context, route string, lists [][]store.Payment) (all round) {
 	var mu sync.Mutex
 	var requests errgroup.Group
 	requests.SetLimit(hookConnections)
@@ -114,7 +114,7 @@ func (ask Screener) round(ctx context.Context, lists [][]store.Payment) (all rou
 			if i >= hookConnections && time.Now().After(end) {
 				return nil
 			}
-			decisions, err := ask(ctx, candidatesOf(list))
+			decisions, err := ask(ctx, candidatesOf(route, list))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -157,10 +157,10 @@ func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
 }
 
 // splitBySize keeps each request small enough for a web framework's default limit.
-func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
+func splitBySize(route string, queued []store.Payment) (parts [][]store.Payment) {
 	room := 0
 	for _, p := range queued {
-		text, _ := json.Marshal(candidateOf(p)) // A candidate always encodes.
+		text, _ := json.Marshal(candidateOf(route, p)) // A candidate always encodes.
 		if len(text) >= room {
 			parts, room = append(parts, nil), webhook.DefaultMaxBodyBytes-len(`{"payments":[]}`)
 		}
@@ -169,18 +169,19 @@ func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
 	return parts
 }
 
-func candidatesOf(queued []store.Payment) []payments.Candidate {
+func candidatesOf(route string, queued []store.Payment) []payments.Candidate {
 	candidates := make([]payments.Candidate, len(queued))
 	for i, p := range queued {
-		candidates[i] = candidateOf(p)
+		candidates[i] = candidateOf(route, p)
 	}
 	return candidates
 }
 
-func candidateOf(p store.Payment) payments.Candidate {
+func candidateOf(route string, p store.Payment) payments.Candidate {
 	r := p.Request
 	c := payments.Candidate{
-		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Direction(), Speed: cmp.Or(r.Speed, payments.Standard),
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Account: p.Account, Route: route, Created: p.Created,
+		Direction: p.Queue.Direction(), Speed: cmp.Or(r.Speed, payments.Standard),
 		Recipient: r.Recipient, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
 	}
 	if r.Order != nil {

@@ -232,7 +232,8 @@ func (q *sealer) ask(term context.Context, read, unasked []store.Payment, ended 
 	running := make(chan round, 1)
 	q.screen.running = running
 	q.tasks.Go(func() {
-		running <- q.screen.round(term, splitBySize(unasked))
+		route := q.options.Client.Route.Name
+		running <- q.screen.round(term, route, splitBySize(route, unasked))
 		ended.Poke()
 	})
 }

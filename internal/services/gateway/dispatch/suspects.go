@@ -79,7 +79,7 @@ func (s *suspects) take() (lists [][]store.Payment) {
 	rest := slices.SortedFunc(maps.Values(s.waiting), func(a, b store.Payment) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Seq, a.Seq)) })
 	for len(rest) > 0 && len(lists) < retriesAtOnce {
 		length := (cmp.Or(s.failedIn[rest[0].Seq], mostInHand) + retriesAtOnce - 1) / retriesAtOnce << min(s.answered, mostDoublings)
-		list := splitBySize(rest[:min(length, len(rest))])[0]
+		list := splitBySize(s.options.Client.Route.Name, rest[:min(length, len(rest))])[0]
 		for i := range list {
 			delete(s.waiting, list[i].Seq)
 		}
@@ -94,7 +94,7 @@ func (s *suspects) retry(ctx context.Context) error {
 	if len(lists) == 0 {
 		return nil
 	}
-	got := s.options.Screen.round(ctx, lists)
+	got := s.options.Screen.round(ctx, s.options.Client.Route.Name, lists)
 	s.offer(s.blame(got.failed))
 	decided := append(got.others, store.Reports(got.allowed, payment.Screened{Decision: payments.Decision{Action: payments.Allow}, Now: time.Now()})...)
 

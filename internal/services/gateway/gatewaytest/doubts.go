@@ -28,13 +28,19 @@ func (p *Payer) Doubts() (all []recovery.Doubt) {
 // AwaitDoubt waits until the replica has put a payment in doubt with some status, and the ledgers can no longer change it. It returns it as it is listed.
 func (p *Payer) AwaitDoubt(status payments.Status, key string) recovery.Doubt {
 	p.t.Helper()
+	return p.AwaitDoubtIn("", status, key)
+}
+
+// AwaitDoubtIn is AwaitDoubt for an account's key.
+func (p *Payer) AwaitDoubtIn(account string, status payments.Status, key string) recovery.Doubt {
+	p.t.Helper()
 	var got payments.Payment
 	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(2 * time.Second) {
-		if got = must.Get(p.Store.GetByKey(p.t.Context(), "", key)); got.Reason.Code != payment.InDoubt || got.Status != status {
+		if got = must.Get(p.Store.GetByKey(p.t.Context(), account, key)); got.Reason.Code != payment.InDoubt || got.Status != status {
 			continue
 		}
 		all := p.Doubts()
-		d := all[slices.IndexFunc(all, func(d recovery.Doubt) bool { return d.IdempotencyKey == key })]
+		d := all[slices.IndexFunc(all, func(d recovery.Doubt) bool { return d.ID == got.ID })]
 		if d.Shown.Status.Ended() || d.Shown.Status == payments.Sending && !d.MayRun {
 			return d
 		}

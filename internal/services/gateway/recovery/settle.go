@@ -113,7 +113,7 @@ func (d *Doubt) settlement(seq int64, queue store.Queue, decision payment.Decisi
 	if !d.Refill {
 		s.decided.NextKey = "again-" + d.ID
 	}
-	s.again = store.Payment{Key: s.decided.NextKey, Queue: queue, Request: payments.Request{
+	s.again = store.Payment{Account: d.Account, Key: s.decided.NextKey, Queue: queue, Request: payments.Request{
 		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
 	if d.Speed == payments.Fast || d.Speed == payments.Instant && queue != store.Instant { // It is too late for speed to matter.

@@ -113,14 +113,19 @@ func (s *Store) Review(ctx context.Context, id ID, found payment.Event) error {
 var ErrLimitsClosed = fmt.Errorf("%w: the database lost data today, so the gateway cannot tell what is left of this API key's daily limit; "+
 	"repeat the request after midnight UTC, or ask the operator for `trestle gateway recover --open-limits`", payments.Unavailable)
 
-// CloseLimits says whether the daily limits are closed for the rest of the day. No ledger says which API key made a lost payment.
-func (s *Store) CloseLimits(ctx context.Context, isClosed bool) error {
-	return s.write(ctx, func(t *session) error {
-		if t.state.ClosedDay = 0; isClosed {
-			t.state.ClosedDay = dayOf(t.now)
-		}
-		return nil
-	})
+// CloseLimits says whether the daily limits are closed for the rest of the day, on all routes, since a limit spans them.
+// No ledger says which API key made a lost payment.
+func (db *DB) CloseLimits(ctx context.Context, isClosed bool) error {
+	routes, err := db.views(ctx)
+	for i := 0; i < len(routes) && err == nil; i++ {
+		err = routes[i].write(ctx, func(t *session) error {
+			if t.state.ClosedDay = 0; isClosed {
+				t.state.ClosedDay = dayOf(t.now)
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // EndRecovery makes the cuts the ends of the chains, and lets the gateway go on with a new term.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -111,6 +114,32 @@ func TestARouteThatNeedsARecoveryHoldsUpNoOther(t *testing.T) {
 			f.is(err, ErrStale)
 		}
 	})
+}
+
+func TestARecoveryOfOneRouteClosesTheLimitsOnAll(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		cedar, limited := f.route("cedar"), deposit("1")
+		limited.Daily.Amount = 1_000 * protocol.Unit
+		f.is(replicaOf(f.TB, f.location).CloseLimits(f.Context(), true), nil) // That process does not serve cedar.
+		f.is(cedar.accept(limited)[0].Err, ErrLimitsClosed)
+		f.is(f.CloseLimits(f.Context(), false), nil)
+		f.is(cedar.accept(limited)[0].Err, nil)
+	})
+}
+
+func TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered(t *testing.T) {
+	f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+	f.route("cedar")
+	restore := f.backUp()
+	f.pay(1, 1)
+	restore()
+	restarted := replicaOf(t, f.location)
+	f.is(restarted.MarkStale(t.Context(), "its ledger shows the lost batch"), nil)
+	var found error
+	if answers, err := restarted.route("cedar").Accept(t.Context(), []Submission{deposit("1")}); err == nil && answers[0].Err == nil {
+		found = errors.New("cedar has accepted the key")
+	}
+	knownbug.Expect(t, "lost-key-1", "cedar has accepted", found)
 }
 
 func TestEveryRouteNoticesARestore(t *testing.T) {

@@ -26,7 +26,7 @@ func pauseBoth(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) }
 // makeGood settles an erased instant payment as unpaid, and checks that it never left its end, and that the shop then has some tokens.
 func makeGood(t *testing.T, p *gatewaytest.Payer, erased payments.Payment, total protocol.Amount) {
 	t.Helper()
-	listed := p.AwaitDoubt(payments.Succeeded, erased.IdempotencyKey)
+	listed := p.AwaitDoubtIn(erased.Account, payments.Succeeded, erased.IdempotencyKey)
 	if err := p.Settle(listed.ID, "voided"); err == nil || listed.Evidence() != "in no block" {
 		t.Errorf("it is listed as %q, and another end gets %v", listed.Evidence(), err)
 	}
@@ -34,7 +34,7 @@ func makeGood(t *testing.T, p *gatewaytest.Payer, erased payments.Payment, total
 	if err := p.Settle(listed.ID, payment.Unpaid); !errors.Is(err, store.ErrNotInDoubt) {
 		t.Errorf("settling it again gets %v", err)
 	}
-	p.Await(payments.Succeeded, "", store.Submission{Payment: store.Payment{Key: "again-" + erased.ID}})
+	p.Await(payments.Succeeded, "", store.Submission{Payment: store.Payment{Account: erased.Account, Key: "again-" + erased.ID}})
 	if has := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; has != total {
 		t.Errorf("the recipient has %s, and not %s", has, total)
 	}
@@ -75,6 +75,21 @@ func TestAnInstantPaymentThatWasDroppedAfterItSucceededIsListedAndKeepsItsEnd(t 
 			})
 		})
 	}
+}
+
+func TestAPartnersPaymentIsMadeGoodInItsOwnAccount(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, partners := t.TempDir(), some("dropped", 1, store.Instant, shop, dollar)
+		partners[0].Account = "acme"
+		p := l.StartPayer(t, folder, 10*dollar)
+		payOne(p, "first", store.Instant)
+		p.Accept(partners...)
+		dropped := p.Await(payments.Succeeded, "", partners...)
+		p.Kill()
+		dropFrom(l, protocol.Brindle, dropped.Source.Block)
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true}))
+		makeGood(t, l.StartPayer(t, folder, 10*dollar), dropped, 2*dollar)
+	})
 }
 
 func TestABackupFromBeforeAnInstantPaymentWasErasedHasItMadeOnce(t *testing.T) {
