@@ -12,7 +12,6 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
-	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/network"
@@ -48,17 +47,13 @@ func TestRelayCarriesOnwardTransfersToTheirEndsWithoutACoordinator(t *testing.T)
 	s := networktest.Quick()
 	s.Destinations = []scenario.Destination{{Name: "cedar", ChainSettings: s.Brindle}}
 	w := start(t, network.Options{Scenario: s, Shape: withoutCoordinator})
-	config := w.clientFile().Config
-	config.Network = must.Get(configfile.LoadNetwork(w.net.NetworkFile()))
-	config.Routes = map[string]client.NodeConfig{"cedar": must.Get(client.LoadFile(w.net.On(1).ClientFile())).Brindle}
-	w.Client = w.connect(config)
 	w.relay(w.send(w.alice, client.Deposit(w.alice.Address(), 20*dollar, "funds")), transfer.Minted)
 
 	var payments []protocol.Payment
 	for _, to := range []common.Address{w.bob.Address(), scenario.Refused(protocol.Brindle)[0]} {
 		payments = append(payments, protocol.Payment{Recipient: to, Amount: 10 * dollar})
 	}
-	burn := evmtest.BurnOnward(w.alice.Address(), deployed.Brindle.Bridge, config.Network[1].Brindle.ChainID, common.Address{}, payments...)
+	burn := evmtest.BurnOnward(w.alice.Address(), deployed.Brindle.Bridge, w.net.On(1).Deployment().Brindle.ChainID, common.Address{}, payments...)
 	tx := must.Get(w.net.SendCall(w.ctx, network.WalletKey(1), protocol.Brindle, burn.To, burn.Data))
 	transfers, err := relay.Deliver(w.ctx, w.Client, w.carol, tx, client.WaitOptions{})
 	if err != nil || len(transfers) != 2 || transfers[0].Stage != transfer.Arrived || transfers[1].Stage != transfer.Refunded {
