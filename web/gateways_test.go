@@ -9,7 +9,7 @@ import (
 
 func TestThePageMayReachOnlyAGatewaysPublicOrders(t *testing.T) {
 	mux, answer := http.NewServeMux(), httptest.NewRecorder()
-	Register(mux, End{}, End{}, Gateways{"https://pay.example/", "http://127.0.0.1:8090/pay"})
+	Register(mux, func() Site { return Site{} }, Gateways{"https://pay.example/", "http://127.0.0.1:8090/pay"})
 	mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
 	const want = "; connect-src 'self' https://pay.example/v1/public-orders http://127.0.0.1:8090/pay/v1/public-orders"
 	if got := answer.Header().Get("Content-Security-Policy"); !strings.HasSuffix(got, want) {

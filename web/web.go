@@ -33,19 +33,32 @@ type End struct {
 	RPC []string `json:"rpc,omitempty"`
 }
 
-// site is deployment.json.
-type site struct {
-	Ashgrove End      `json:"ashgrove"`
-	Brindle  End      `json:"brindle"`
-	Gateway  Gateways `json:"gateway,omitempty"`
+// Route is one route of the network.
+type Route struct {
+	Name     string `json:"name"`
+	Ashgrove End    `json:"ashgrove"`
+	Brindle  End    `json:"brindle"`
+}
+
+// Site is where the app sends money. It opens on its Route, and the visitor may choose another of Routes.
+type Site struct {
+	Route
+	Home   string  `json:"home"`
+	Routes []Route `json:"routes"`
 }
 
 // Register serves the app at the root of mux, with the deployment.json that tells it where to send money. It leaves every
-// other path alone.
-func Register(mux *http.ServeMux, ashgrove, brindle End, gateways Gateways) {
-	deployment := must.Get(json.MarshalIndent(site{ashgrove, brindle, gateways}, "", "  "))
+// other path alone. It calls site once, at the first request for that file.
+func Register(mux *http.ServeMux, site func() Site, gateways Gateways) {
 	policy := strings.Join(append([]string{basePolicy + "; connect-src 'self'"}, gateways.sources()...), " ")
-	mux.Handle("GET /deployment.json", serve("deployment.json", deployment, policy))
+	deployment := sync.OnceValue(func() http.HandlerFunc {
+		file := struct {
+			Site
+			Gateway Gateways `json:"gateway,omitempty"`
+		}{site(), gateways}
+		return serve("deployment.json", must.Get(json.MarshalIndent(file, "", "  ")), policy)
+	})
+	mux.HandleFunc("GET /deployment.json", func(w http.ResponseWriter, r *http.Request) { deployment()(w, r) })
 	mux.Handle("GET /{$}", serveBuilt("index.html", policy))
 	for _, name := range []string{"app.js", "app.css", "icon.svg"} {
 		mux.Handle("GET /"+name, serveBuilt(name, policy))

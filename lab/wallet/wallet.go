@@ -15,13 +15,13 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
 )
@@ -37,8 +37,11 @@ func newHandler(ctx context.Context, plan *network.Plan, keyName string) (http.H
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	for _, chain := range protocol.Sides {
-		validator := plan.Validators(chain)[0]
+	chainIDs, validators := []string{hexutil.EncodeUint64(plan.Deployment().Ashgrove.ChainID)}, []network.Member{plan.Validators(protocol.Ashgrove)[0]}
+	for _, route := range plan.Routes() {
+		chainIDs, validators = append(chainIDs, hexutil.EncodeUint64(route.Deployment().Brindle.ChainID)), append(validators, route.Validators(protocol.Brindle)[0])
+	}
+	for i, validator := range validators {
 		node, err := ethclient.DialContext(ctx, validator.URL())
 		if err != nil {
 			return nil, err
@@ -47,12 +50,12 @@ func newHandler(ctx context.Context, plan *network.Plan, keyName string) (http.H
 		if err := signing.RegisterName("eth", &signer{key: key, node: node}); err != nil {
 			return nil, err
 		}
-		mux.Handle("POST /test-wallet/"+hexutil.EncodeUint64(genesis.Deployment.End(chain).ChainID), route(signing, proxyTo(validator)))
+		mux.Handle("POST /test-wallet/"+chainIDs[i], route(signing, proxyTo(validator)))
 	}
 	mux.HandleFunc("GET /test-wallet.js", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/javascript")
-		fmt.Fprintf(w, "const account = '%s', chainIds = ['%#x', '%#x']\n%s",
-			crypto.PubkeyToAddress(key.PublicKey), genesis.Deployment.Ashgrove.ChainID, genesis.Deployment.Brindle.ChainID, provider)
+		fmt.Fprintf(w, "const account = '%s', chainIds = ['%s']\n%s",
+			crypto.PubkeyToAddress(key.PublicKey), strings.Join(chainIDs, "', '"), provider)
 	})
 
 	api := plan.WithRole(network.API)[0]

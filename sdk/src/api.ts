@@ -12,8 +12,8 @@ export type Statement = Schemas['Statement']
 /** Selects transfers by account or reference, by when they were sent, and by direction, stage and lateness. */
 export type TransferFilter = NonNullable<operations['exportTransfers']['parameters']['query']>
 
-/** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
-export type Api = Client<paths> & { hasReplicas: boolean }
+/** A typed client for every operation: `await answer(api.GET('/v1/status'))`. */
+export type Api = Client<paths> & { hasReplicas: boolean; urls: readonly string[] }
 
 /** An API request failed. A 404 says that there is no such transfer up to `asOf`, and no other status says anything about it. */
 export class ApiError extends TrestleError {
@@ -50,7 +50,7 @@ const replicaTimeout = 10_000
 const maxOpenRequests = 64
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
-/** The routes whose answers a payment changes. The others describe the bridge, and must answer while a replica lags. */
+/** The operations whose answers a payment changes. The others describe the bridge, and must answer while a replica lags. */
 const showsPayments = /^\/v1\/(transfers|transactions|quote|statement)/
 
 /**
@@ -92,7 +92,11 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
     if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
-  const api = { ...createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny }), hasReplicas: replicas.length > 0 }
+  const api = {
+    ...createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny }),
+    hasReplicas: replicas.length > 0,
+    urls: [...replicas],
+  }
   return api
 }
 

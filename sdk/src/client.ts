@@ -1,8 +1,9 @@
 import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './model/blocks.ts'
-import { checkDeployment, type Deployment, type Direction, type End } from './model/deployment.ts'
+import type { Deployment, Direction, End } from './model/deployment.ts'
 import { RefusedError } from './model/errors.ts'
+import { apiUrlsOf, checkNetwork, ledgerOf, type Network, networkOfOne, type RouteIn, routeIn } from './model/network.ts'
 import type { Rewound, SeriesInBlock } from './model/payment.ts'
 import type { Allowance } from './plumbing/allowance.ts'
 import { withDeadlines } from './plumbing/deadline.ts'
@@ -14,17 +15,25 @@ import { replacingDeadSockets } from './plumbing/socket.ts'
 import { repeatingTornReads } from './plumbing/torn.ts'
 import { SharedApi } from './reading/shared-api.ts'
 
+type Nodes = Transport | readonly Transport[]
+
 export type Config = {
-  /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
-  deployment: Deployment
+  /** It decides where money goes, so keep your own copy. Whoever you fetch it from, you trust with your payments. */
+  network?: Network
+  /** A network of one route, in place of that. */
+  deployment?: Deployment
+  /** The route that the client sends on. The default is the first. {@link onRoute} gives the client of another. */
+  route?: string
   /** The API's replicas, for quotes and for following transfers. Balances need none, nor does sending with both transports. */
   api?: string | readonly string[]
   /**
-   * Three nodes, of which one may lie, lag or be down. Or one that you trust, or a browser wallet. Sending needs the source's, and
-   * asks the API about the destination unless it has that too.
+   * By each ledger's name: three nodes, of which one may lie, lag or be down. Or one that you trust, or a browser wallet. Sending
+   * needs the source's, and asks the API about the destination unless it has that too.
    */
-  ashgrove?: Transport | readonly Transport[]
-  brindle?: Transport | readonly Transport[]
+  nodes?: Record<string, Nodes>
+  /** The nodes of the home ledger and of `route`'s destination, whatever their names. */
+  ashgrove?: Nodes
+  brindle?: Nodes
   /** Your word that each lone transport leads to one node, and not to a load balancer. Only then is it believed about old blocks. */
   oneNode?: boolean
   /** The highest gas price that a local account pays. The default is 500. */
@@ -43,12 +52,17 @@ export type Payer = {
   turns: Semaphore
   /** The nonces that those calls are using. */
   nonces: Set<number>
-  allowance: Allowance
+  /** By the route's custodian. */
+  allowances: Map<Address, Allowance>
+  /** It is true once no transaction of an earlier run is pending. One call at a time sees to that. */
+  isClear: boolean
+  clearing: Semaphore
 }
 
 export type Ledger = End & {
   side: Side
   name: string
+  route: RouteIn
   node: Client<Transport, Chain, undefined>
   /** It may lead to several nodes that nobody compares, so only what the state at a block's hash shows is believed. */
   mayBeBalanced: boolean
@@ -65,7 +79,11 @@ export type Ledger = End & {
 
 /** The first argument of every action. It holds no key, and no state that has to survive a restart. */
 export type Trestle = {
-  deployment: Deployment
+  deployment: RouteIn
+  /** The clients of all the network's routes, by name. */
+  routes: ReadonlyMap<string, Trestle>
+  /** The route of each text that a call is sending, which no ledger shows yet. */
+  sending: Map<string, { route: string; calls: number }>
   api: Api
   sharedApi: SharedApi
   ledgers: Record<Direction, Ledger | undefined>
@@ -74,48 +92,67 @@ export type Trestle = {
   maxHeadAge: number
 }
 
-export function createTrestle({
-  deployment,
-  api = [],
-  ashgrove,
-  brindle,
-  oneNode = false,
-  maxFeeGwei = 500,
-  pollingInterval = 500,
-  maxHeadAge = 60,
-}: Config): Trestle {
-  checkDeployment(deployment)
-  const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
-  const seen = { minBlock: '' }
-  const replicas = createApi(api, seen)
-  return {
-    deployment,
-    seen,
-    api: replicas,
-    sharedApi: new SharedApi(replicas),
-    ledgers: {
-      deposits: ashgrove && openLedger('ashgrove', deployment.ashgrove, [ashgrove].flat(), maxFee, oneNode),
-      payouts: brindle && openLedger('brindle', deployment.brindle, [brindle].flat(), maxFee, oneNode),
-    },
-    pollingInterval,
-    maxHeadAge,
+export function createTrestle(config: Config): Trestle {
+  const { deployment, api = [], oneNode = false, maxFeeGwei = 500, pollingInterval = 500, maxHeadAge = 60 } = config
+  const network = config.network ?? (deployment && networkOfOne(deployment))
+  if (!network || (config.network && deployment)) {
+    throw new RefusedError('Give the client either a `network` or a `deployment`.', { code: 'invalid_config' })
   }
+  checkNetwork(network)
+  const own = routeIn(network, config.route).name
+  const nodes = nodesOf(config, network, own)
+  const settings = { maxFee: BigInt(Math.round(maxFeeGwei * 1e9)), oneNode }
+  // An account has one sequence of nonces on the home ledger, whatever route it pays on.
+  const [routes, sending, homePayers] = [new Map<string, Trestle>(), new Map(), new Map<Address, Payer>()]
+  for (const { name } of network.routes) {
+    const [route, seen, home, far] = [routeIn(network, name), { minBlock: '' }, nodes.get(network.home), nodes.get(name)]
+    const replicas = createApi(apiUrlsOf(route, api), seen)
+    const ledgers = {
+      deposits: home && openLedger(route, 'ashgrove', [home].flat(), { ...settings, payers: homePayers }),
+      payouts: far && openLedger(route, 'brindle', [far].flat(), { ...settings, payers: new Map() }),
+    }
+    const sharedApi = new SharedApi(replicas)
+    routes.set(name, { deployment: route, routes, sending, seen, api: replicas, sharedApi, ledgers, pollingInterval, maxHeadAge })
+  }
+  return routes.get(own) as Trestle
 }
 
-function openLedger(side: Side, end: End, given: Transport[], maxFee: bigint, oneNode: boolean): Ledger {
-  const name = end.name ?? { ashgrove: 'Ashgrove', brindle: 'Brindle' }[side]
+function nodesOf(
+  { nodes = {}, ashgrove, brindle }: Config,
+  { home, routes }: Network,
+  own: string,
+): Map<string, Nodes | undefined> {
+  const [known, given] = [[home, ...routes.map(({ name }) => name)], new Map<string, Nodes | undefined>(Object.entries(nodes))]
+  const unknown = [...given.keys()].find((name) => !known.includes(name))
+  if (unknown !== undefined) {
+    throw new RefusedError(`There is no ledger "${unknown}". The ledgers are ${known.join(', ')}.`, { code: 'invalid_config' })
+  }
+  return given.set(home, ashgrove ?? given.get(home)).set(own, brindle ?? given.get(own))
+}
+
+/** Returns the client of a route of the same network. No name means the first. */
+export function onRoute({ deployment, routes }: Trestle, name?: string): Trestle {
+  return routes.get(routeIn(deployment.network, name).name) as Trestle
+}
+
+type Settings = Pick<Ledger, 'maxFee' | 'payers'> & { oneNode: boolean }
+
+function openLedger(route: RouteIn, side: Side, given: Transport[], { maxFee, payers, oneNode }: Settings): Ledger {
+  const end = route[side]
+  const name = end.name ?? side
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
   const [first, ...others] = given.map((each) => repeatingTornReads(withDeadlines(replacingDeadSockets(each)), end.chain_id))
-  if (!first) throw new RefusedError(`The list of transports for ${side} is empty.`, { code: 'invalid_config' })
+  if (!first) throw new RefusedError(`The list of transports for ${ledgerOf(route, side)} is empty.`, { code: 'invalid_config' })
   const transport = shared(others.length > 0 ? quorum([first, ...others]) : first)
   return {
     ...end,
     side,
     name,
+    route,
     mayBeBalanced: others.length === 0 && !oneNode,
     maxFee,
-    payers: new Map(),
+    payers,
     searches: new Overlap(),
     rewound: new Map(),
     rewinding: new Overlap(),
@@ -128,9 +165,12 @@ function openLedger(side: Side, end: End, given: Transport[], maxFee: bigint, on
 export function sourceOf(trestle: Trestle, direction: Direction): Ledger {
   const ledger = trestle.ledgers[direction]
   if (ledger) return ledger
-  throw new RefusedError(`Sending ${direction} needs a transport for ${direction === 'deposits' ? 'ashgrove' : 'brindle'}.`, {
-    code: 'invalid_config',
-  })
+  throw new RefusedError(
+    `Sending ${direction} needs a transport for ${ledgerOf(trestle.deployment, direction === 'deposits' ? 'ashgrove' : 'brindle')}.`,
+    {
+      code: 'invalid_config',
+    },
+  )
 }
 
 /** The ledger on which a direction's transfers end, if the client has a transport for it. */

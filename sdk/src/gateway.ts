@@ -2,6 +2,7 @@
 import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/gateway.ts'
 import { describe, RefusedError, TrestleError } from './model/errors.ts'
+import { isFull, lifetimeOf, offerOf } from './model/terms.ts'
 import type { Authorization } from './paying/authorization.ts'
 import { type Abortable, nextTick } from './plumbing/poll.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
@@ -20,6 +21,8 @@ export type GatewayConfig = {
   /** The gateway's replicas. */
   urls: string | readonly string[]
   apiKey: string
+  /** The route of each payment that names none, of `account` and of statements. The default is the gateway's first. */
+  route?: string
   /** The milliseconds to wait for one replica before asking the next. The default is 5,000. */
   attemptTimeout?: number
 }
@@ -64,7 +67,7 @@ const [firstBackoff, maxBackoff, waitEvery] = [50, 1000, 500]
 const statementTimeout = 60_000
 
 const textOf = (time: Date | string) => (time instanceof Date ? time.toISOString() : time)
-const periodParams = ({ from, to }: Period) => ({ query: { from: textOf(from), to: textOf(to) } })
+const periodParams = ({ from, to }: Period, route?: string) => ({ query: { route, from: textOf(from), to: textOf(to) } })
 /** A proxy says 404 while it has no route to its replica, and when it lacks the page for a 502 or a 504. */
 const isTemporary = ({ status = 0, code }: { status?: number; code?: string } = {}): boolean =>
   status === 408 || status === 429 || status >= 500 || (status === 404 && code !== 'not_found')
@@ -86,9 +89,10 @@ export class Gateway {
   readonly #client: Client<paths>
   readonly #replicas: string[]
   readonly #attemptTimeout: number
+  readonly #route?: string
   readonly #turns = new Semaphore(maxOpenRequests)
 
-  constructor({ urls, apiKey, attemptTimeout = 5000 }: GatewayConfig) {
+  constructor({ urls, apiKey, route, attemptTimeout = 5000 }: GatewayConfig) {
     this.#replicas = [urls].flat().map((url) => String(url).replace(/\/$/, ''))
     const [baseUrl] = this.#replicas
     if (!apiKey || !baseUrl || !this.#replicas.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
@@ -97,6 +101,7 @@ export class Gateway {
       })
     }
     this.#attemptTimeout = attemptTimeout
+    this.#route = route
     // A redirect would turn a POST into a GET, whose success would pass for a payment.
     this.#client = createClient<paths>({ baseUrl, redirect: 'manual', headers: { Authorization: `Bearer ${apiKey}` } })
   }
@@ -109,7 +114,12 @@ export class Gateway {
       throw new GatewayError(400, { code: 'invalid_request', field: 'idempotency_key', message })
     }
     const params = { header: { 'Idempotency-Key': key } }
-    return this.#call((to) => this.#client.POST('/v1/payments', { ...to, params, body }), options)
+    return this.#call((to) => this.#client.POST('/v1/payments', { ...to, params, body: this.#routed(body) }), options)
+  }
+
+  /** A signed order goes to the route that it was signed for. */
+  #routed<Body extends GatewaySchemas['Request']>(request: Body): Body {
+    return request.order ? request : { ...request, route: request.route ?? this.#route }
   }
 
   /** `create` for any number of payments. Each result has a `payment` or an `error`. After a `NoAnswerError`, call it again with all. */
@@ -118,7 +128,7 @@ export class Gateway {
     const inDoubt: number[] = []
     while (open.length > 0) {
       const part = open.splice(0, partSize)
-      const body = { payments: part.map(([, request]) => request) }
+      const body = { payments: part.map(([, request]) => this.#routed(request)) }
       const onDoubt = (): void => void inDoubt.push(...part.map(([i]) => i))
       const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), {
         ...options,
@@ -158,18 +168,18 @@ export class Gateway {
 
   /** Returns the treasury's address and balances, the queues, and the API key's limits. */
   account(options: Abortable = {}): Promise<GatewaySchemas['Account']> {
-    return this.#call((to) => this.#client.GET('/v1/account', to), options)
+    return this.#call((to) => this.#client.GET('/v1/account', { ...to, params: { query: { route: this.#route } } }), options)
   }
 
   /** Returns the sums of a period: payments by kind, gas, and the treasury's balances. */
   statement(period: Period, { signal }: Abortable = {}): Promise<GatewaySchemas['Statement']> {
-    const params = periodParams(period)
+    const params = periodParams(period, this.#route)
     return this.#call((to) => this.#client.GET('/v1/statement', { ...to, params }), { signal, leastTimeout: statementTimeout })
   }
 
   /** Starts to download the payments and transactions that a statement counts. Reading the stream fails if it is cut short. */
   async statementLines(period: Period, format: 'csv' | 'json', { signal }: Abortable = {}): Promise<ReadableStream<Uint8Array>> {
-    const params = periodParams(period)
+    const params = periodParams(period, this.#route)
     const ask = (to: Attempt) => this.#client.GET(`/v1/statement/lines.${format}`, { ...to, params, parseAs: 'stream' })
     return (await this.#call(ask, { signal, leastTimeout: statementTimeout, isDownload: true })) as ReadableStream<Uint8Array>
   }
@@ -247,10 +257,22 @@ export function gatewayOrder({
   bridge,
   batches,
   signature,
+  lastChainId,
 }: Authorization): GatewaySchemas['Authorization'] {
-  const { direction, to, amount, reference, numbered, lifetime, ignoreQueue } = order
+  const { direction, to, amount, reference, numbered, ignoreQueue, fast, onward, refundTo, fee, feeTo, submitter } = order
+  const [lifetime, offer] = [lifetimeOf(order), offerOf(order)]
   return {
     ...{ direction, to, amount, reference, numbered, from, bridge, batches, signature },
+    ...(isFull(order) && {
+      form: 'full',
+      onward,
+      last_chain_id: lastChainId,
+      refund_to: refundTo,
+      fee,
+      fee_to: feeTo,
+      submitter,
+    }),
+    ...(fast && { fast, fill_fee_bps: offer.feeBps, fill_by: offer.fillBy }),
     lifetime: lifetime && lifetime * 1e9,
     ignore_queue: ignoreQueue,
     valid_before: validBefore,

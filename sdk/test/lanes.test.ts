@@ -19,6 +19,7 @@ import { atBest, capWait } from '../src/model/queue.ts'
 import type { Head } from '../src/reading/head.ts'
 import { readAhead, voidsOf } from '../src/reading/lanes.ts'
 import type { Status } from '../src/reading/ledger.ts'
+import { entriesOf } from '../src/reading/rewound.ts'
 
 const idle = { count: 0n, value: 0n }
 const sum = (amounts: number[]) => BigInt(amounts.reduce((total, amount) => total + amount, 0))
@@ -95,4 +96,22 @@ test('a lane that the node does not show leaves the wait open', async () => {
   const caps = { dailyCap: 4000, burstCap: 4000, refill: 1, burstRoom: [4000, 4000, 4000], limits: [1, 25, 250], now: 0 }
   const queue = { ...caps, inFlight: [1, 0, 764], dailyRoom: [400, 0, 400], hourly: [3600], ...(await read(amounts, 0, false)) }
   assert.deepEqual([capWait(atBest(queue), 0), capWait(queue, 0)], [0, 25 * 3600])
+})
+
+test('a rewound delivery is read whole, with onward burns and fast deposits in it', () => {
+  const [first, second, third] = [toHex(0xa, { size: 20 }), toHex(0xb, { size: 20 }), toHex(0xc, { size: 20 })]
+  const head = (kind: number) => concat([toHex(kind, { size: 1 }), third, toHex(9, { size: 5 }), '0x0001'])
+  const amount = (units: number) => toHex(units, { size: 5 })
+  const read = (...args: Parameters<typeof entriesOf>) =>
+    entriesOf(...args).map((each) => [each.sender, each.recipient, each.amount])
+  const atVault = concat([head(5), third, first, amount(7), head(3), '0x0000', amount(8)])
+  assert.deepEqual(read(atVault, second, zeroHash), [
+    [zeroAddress, first, 7n],
+    [third, second, 8n],
+  ])
+  const atMinter = concat([head(4), first, amount(7), head(1), second, amount(8)])
+  assert.deepEqual(read(atMinter, undefined, zeroHash), [
+    [zeroAddress, first, 7n],
+    [third, second, 8n],
+  ])
 })

@@ -2,15 +2,23 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { setTimeout } from 'node:timers/promises'
+import type { Deployment } from '@trestle/sdk'
 import { type Address, createWalletClient, erc20Abi, type Hash, http, publicActions } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
-const { ledgers, processes, wallets, control_token } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
+const { ledgers, routes = {}, processes, wallets, control_token } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
 export const deployment = ledgers
+export const network = {
+  home: 'ashgrove',
+  routes: Object.entries<{ ledgers: Deployment }>({ brindle: { ledgers }, ...routes }).map(([name, route]) => ({
+    name,
+    ...route.ledgers,
+  })),
+}
 export const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
 export const wallet = (n: number) => privateKeyToAccount(wallets[n - 1].private_key)
 
-type Ledger = 'ashgrove' | 'brindle'
+type Ledger = 'ashgrove' | 'brindle' | 'cedar'
 export const transport = (ledger: Ledger) => http(find(`${ledger}/validator-1`).rpc)
 /** It sends from the third wallet. */
 export const node = (ledger: Ledger) =>

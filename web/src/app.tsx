@@ -1,8 +1,9 @@
+import { parseId } from '@trestle/sdk'
 import { render, type VNode } from 'preact'
 import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks'
 import { type Site, useGovernance, useSite, useStatus } from './data.ts'
 import { learnNames } from './format.ts'
-import { isHash, isTransferId, type Place, readLocation } from './links.ts'
+import { isHash, type Place, readLocation } from './links.ts'
 import { SendPage } from './pages/send.tsx'
 import { StatusPage } from './pages/status.tsx'
 import { TransactionPage } from './pages/transaction.tsx'
@@ -10,6 +11,7 @@ import { TransferPage } from './pages/transfer.tsx'
 import { TransfersPage } from './pages/transfers.tsx'
 import { Announcements, Banner } from './parts/banner.tsx'
 import { Header } from './parts/header.tsx'
+import { RouteTabs } from './parts/route-tabs.tsx'
 import { Await, Empty, Heading } from './parts/states.tsx'
 import { Visit } from './visit.ts'
 import { useWallet } from './wallet.ts'
@@ -32,6 +34,8 @@ function usePlace(): Place & { visit: number } {
       control.current = document.activeElement?.id ?? ''
       follow()
     })
+    const { search } = location
+    addEventListener('popstate', () => location.search === search || location.reload())
     if (location.hash !== first.current) follow()
   }, [])
   useLayoutEffect(() => {
@@ -65,7 +69,8 @@ function App({ site }: { site: Site }): VNode {
     }
     if (page === 'status') return <StatusPage site={site} status={status} governance={governance} />
     if (page === 'transfers') return <TransfersPage search={subject} query={query} />
-    if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
+    const parts = page === 'transfer' && parseId(subject)
+    if (parts) return <TransferPage id={subject} parts={parts} />
     if ((page === 'tx' || page === 'paid' || page === 'batch') && isHash(subject)) {
       return <TransactionPage key={`${page}/${subject}`} hash={subject} view={page} query={query} />
     }
@@ -85,6 +90,7 @@ function App({ site }: { site: Site }): VNode {
       <Banner status={status} />
       <Header page={page} wallet={wallet} />
       <main tabIndex={-1}>
+        {(page === 'status' || page === 'transfers') && <RouteTabs site={site} />}
         <Announcements status={status.data} governance={page === 'status' ? undefined : governance.data} />
         {content()}
       </main>

@@ -1,11 +1,12 @@
 // Pages poll the API for as long as they are on screen.
-import { type Api, answer, createApi, createTrestle, type Deployment, type Seen } from '@trestle/sdk'
+import { type Api, answer, apiUrlsOf, createApi, createTrestle, type Deployment, type RouteIn, type Seen } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
+import { chosenRoute } from './links.ts'
 import { learnEnds } from './send/drafts.ts'
 
 export type SiteEnd = Deployment['ashgrove'] & { token_symbol?: string; explorer?: string; rpc?: string[] }
-/** What deployment.json says. `api` and `gateway` list the URLs of each service's replicas. */
-export type Site = { ashgrove: SiteEnd; brindle: SiteEnd; api: string[]; gateway: string[] }
+/** What deployment.json says of the one route that the page is on. `api` and `gateway` list the URLs of each service's replicas. */
+export type Site = RouteIn & { ashgrove: SiteEnd; brindle: SiteEnd; api: string[]; gateway: string[] }
 
 /** The blocks of this page's payments, which every later answer must have reached. */
 export const seen: Seen = { minBlock: '' }
@@ -26,9 +27,10 @@ async function loadSite(): Promise<Site> {
     signal: AbortSignal.timeout(10_000),
   })
   if (!response.ok) throw new Error(`This site's deployment.json cannot be read: status ${response.status}.`)
-  const { ashgrove, brindle, api: urls = '.', gateway = [] } = await response.json()
-  const site = { ashgrove, brindle, api: resolve(urls), gateway: resolve(gateway) }
-  createTrestle({ deployment: site }) // It names what the file lacks.
+  const { name, ashgrove, brindle, home, routes, api: urls = '.', gateway = [] } = await response.json()
+  const file = routes ? { network: { home, routes } } : { deployment: { ashgrove, brindle } }
+  const { deployment } = createTrestle({ ...file, route: chosenRoute() ?? (routes && name) }) // It names what the file lacks.
+  const site = { ...deployment, api: apiUrlsOf(deployment, resolve(urls)), gateway: resolve(gateway) }
   learnEnds(site)
   api = createApi(site.api, seen)
   return site

@@ -1,5 +1,5 @@
-import { type Amount, type AsOf, type Direction, type Schemas, shareOf } from '@trestle/sdk'
-import type { Site } from './data.ts'
+import { type Amount, type AsOf, type Direction, type Order, type Schemas, shareOf, type Transfer } from '@trestle/sdk'
+import type { Site, SiteEnd } from './data.ts'
 
 export const ledgers = ['ashgrove', 'brindle'] as const
 export type Ledger = (typeof ledgers)[number]
@@ -8,8 +8,21 @@ export type Ledger = (typeof ledgers)[number]
 export const ledgerNames = { ashgrove: "the Vault's chain", brindle: "the Minter's chain" }
 export const tokenNames = { ashgrove: 'dollars', brindle: 'backed tokens' }
 const explorers: Partial<Record<Ledger, string>> = {}
+/** The label and the block explorer of every ledger of the network, by its name there. */
+const known = new Map<string, { label: string; explorer?: string }>()
+
+export const labelOfLedger = (name: string): string => known.get(name)?.label ?? name
+export const txOnLedger = ({ ledger_name: name, hash }: Schemas['Tx']): string | undefined =>
+  known.get(name)?.explorer?.replace(/\/?$/, `/tx/${hash}`)
 
 export function learnNames(deployment: Site): void {
+  const { home, routes: all } = deployment.network
+  const ends: [string, SiteEnd][] = [
+    ...all.map(({ name, brindle }): [string, SiteEnd] => [name, brindle]),
+    [deployment.name, deployment.brindle],
+    [home, deployment.ashgrove],
+  ]
+  for (const [name, { name: label = name, explorer }] of ends) known.set(name, { label, explorer })
   for (const ledger of ledgers) {
     const { name, token_symbol, explorer } = deployment[ledger]
     ledgerNames[ledger] = name ?? ledgerNames[ledger]
@@ -29,6 +42,11 @@ export const routes = {
 
 export const sourceName = (direction: Direction) => ledgerNames[routes[direction].from]
 export const destinationName = (direction: Direction) => ledgerNames[routes[direction].to]
+/** The ledger on which a transfer's recipient is paid. */
+export const lastName = ({ direction, onward, to }: Transfer): string =>
+  onward ? labelOfLedger(to ?? `chain ${onward.chain_id}`) : destinationName(direction)
+export const lastNameOf = ({ direction, onward }: Pick<Order, 'direction' | 'onward'>): string =>
+  onward ? labelOfLedger(onward) : destinationName(direction)
 export const routeName = (direction: Direction) => `${sourceName(direction)} to ${destinationName(direction)}`
 
 /** Names the blocks that an answer is true of. */

@@ -1,10 +1,14 @@
-// Routes are in the URL fragment, so the server does not need to know them.
-import type { Direction, Transfer } from '@trestle/sdk'
+// Pages are in the URL's fragment, so the server does not need to know them. The route is in its query, and a change of it is a reload.
+import { type Direction, parseId, type Transfer } from '@trestle/sdk'
 import { type Hash, isAddress, keccak256, stringToBytes } from 'viem'
-import type { Attempt } from './send/drafts.ts'
+import { type Attempt, otherRouteOf } from './send/drafts.ts'
 
 export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
-export const resumeLink = ({ id, order }: Attempt) => `${formLink(order.direction)}/${id}`
+export const chosenRoute = (): string | undefined => new URLSearchParams(location.search).get('ledger') ?? undefined
+/** Makes a link lead to another route's page, if one is named. */
+export const onLedger = (route: string | undefined, link: string): string => (route ? `?ledger=${route}${link}` : link)
+export const resumeLink = (attempt: Attempt) =>
+  onLedger(otherRouteOf(attempt), `${formLink(attempt.order.direction)}/${attempt.id}`)
 export const txLink = (hash: string) => `#/tx/${hash}`
 export const batchLink = (hash: string) => `#/batch/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
@@ -20,7 +24,7 @@ export function markOf({ direction, kind, sender, ref, recipient, amount }: Tran
   return keccak256(stringToBytes([direction, kind, sender, ref, recipient, amount].join().toLowerCase())).slice(2, 22)
 }
 
-export const isTransferId = (text: string) => /^(deposits|payouts)\/[0-2]\/[1-9]\d{0,14}$/.test(text)
+export const isTransferId = (text: string) => parseId(text) !== undefined
 export const isHash = (text: string): text is Hash => /^0x[0-9a-f]{64}$/i.test(text)
 
 /** The page for whatever was typed into the search box. Spaces at the ends may be part of a reference, and of nothing else. */
@@ -29,7 +33,7 @@ export function linkFor(typed: string): string {
   const [page] = /#\/(transfers?|tx|paid|batch)\/\S+$/.exec(text) ?? []
   if (page) return page.replace('#/paid/', '#/tx/')
   // A link to the API or to a block explorer ends with an ID or a hash.
-  const name = text.replace(/^https?:\/\/\S*\/(v1\/transfers|v1\/transactions|tx)\/([\w/]+?)\/?([?#]\S*)?$/, '$2').toLowerCase()
+  const name = text.replace(/^https?:\/\/\S*\/(v1\/transfers|v1\/transactions|tx)\/([\w/-]+?)\/?([?#]\S*)?$/, '$2').toLowerCase()
   if (isTransferId(name)) return `#/transfer/${name}`
   if (isHash(name)) return txLink(name)
   return searchLink(text === '' || isAddress(text, { strict: false }) ? text : typed)

@@ -1,6 +1,6 @@
 // Turns a transfer into the words and steps that a customer sees. It does no I/O.
 import type { Schemas, Transfer } from '@trestle/sdk'
-import { destinationName, dollars, sourceName } from './format.ts'
+import { destinationName, dollars, lastName, ledgerNames, sourceName } from './format.ts'
 import type { Tone } from './parts/states.tsx'
 
 export type Step = {
@@ -50,8 +50,9 @@ const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
 
 const refundHeld = 'Refund held for the sender'
 
-export function labelOf({ stage, kind, refund, reason, late, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
+export function labelOf({ stage, kind, refund, reason, late, void: voided, paid_by: paidBy, fill }: Transfer): [string, Tone] {
   if (paidBy) return ['Replaced', 'busy']
+  if (fill) return refund ? ['Delivered and refunded', 'good'] : stages.repaid // The recipient keeps a fill, whatever follows.
   const isReturn = kind === 'refund' || refund !== undefined
   if (isReturn && (voided?.outcome ?? stage) === 'owed') return [refundHeld + (voided ? ' before a repair' : ''), 'warn']
   if (voided) return voids[voided.outcome]
@@ -60,27 +61,39 @@ export function labelOf({ stage, kind, refund, reason, late, void: voided, paid_
   return late && stages[stage][1] === 'busy' ? ['Late', 'warn'] : stages[stage]
 }
 
-/** The seconds between the blocks in which a transfer was sent and ended, if it has ended. */
-export function secondsTaken({ reason, source, destination, refund }: Transfer): number | undefined {
-  const end = (refund ? refund.destination : destination)?.time
-  return !reason && end && source.time ? Math.max(0, Date.parse(end) - Date.parse(source.time)) / 1000 : undefined
+/** The seconds between the blocks in which a transfer was sent, and was filled or else ended. */
+export function secondsTaken(transfer: Transfer): number | undefined {
+  const { reason, source, fill } = transfer
+  const end = (fill?.tx ?? (reason ? undefined : lastTxOf(transfer)))?.time
+  return end && source.time ? Math.max(0, Date.parse(end) - Date.parse(source.time)) / 1000 : undefined
+}
+
+/** The transaction that ends a transfer, if there is one yet. */
+function lastTxOf({ destination, refund, onward }: Transfer): Schemas['Tx'] | undefined {
+  if (onward?.deposit) return lastTxOf(onward.deposit)
+  return onward?.forward_by ? onward.returned : (refund ?? { destination }).destination
 }
 
 const setbackOf = (stage: Transfer['stage'], direction: Transfer['direction']) =>
   stage === 'failed' ? `${sourceName(direction)} rejected this transaction` : 'A reorg undid this transaction'
 
 /** Returns the API's explanation, or a shorter one for the usual endings, which the timeline already shows. */
-export function summaryOf({ stage, amount = '0', direction, explanation, paid_by: paidBy, paid_out: paidOut }: Transfer): string {
+export function summaryOf(transfer: Transfer): string {
+  const { stage, amount = '0', direction, explanation, paid_by: paidBy, paid_out: paidOut, fill, onward } = transfer
   if (paidBy) return `${setbackOf(stage, direction)}, but its reference was paid by another transaction. Do not send it again.`
+  if (fill) {
+    const arrival = `${dollars(fill.received)} has arrived on ${lastName(transfer)}. A filler paid it early, for a fee of ${dollars(fill.fee)}.`
+    return fill.outcome === 'waiting' || fill.outcome === 'repaid' ? arrival : explanation
+  }
   if (stage === 'held') {
     return `${sourceName('deposits')} and ${sourceName('payouts')} disagree about the transfers in this lane, so this one is on hold until they agree again or the bridge is repaired. Do not send it again under a new reference.`
   }
   const paid = paidOut ? `${dollars(paidOut)}, the wind-down's share of ${dollars(amount)},` : dollars(amount)
-  if (stage === 'minted' || stage === 'released') return `${paid} has arrived on ${destinationName(direction)}.`
+  if (stage === 'minted' || stage === 'released' || stage === 'arrived') return `${paid} has arrived on ${lastName(transfer)}.`
   if (stage === 'failed') {
     return `${setbackOf(stage, direction)}, but another may carry the same payment. To find out, send it again with the same account and reference.`
   }
-  return stage === 'refunded'
+  return stage === 'refunded' && !onward && !transfer.refund_to
     ? `It could not be delivered, so ${paid} is back with its sender on ${sourceName(direction)}.`
     : explanation
 }
@@ -94,13 +107,20 @@ export function stepsOf(transfer: Transfer): Step[] {
     time: source.time,
   }
   if (transfer.paid_by) return [setback, { title: 'Its reference was paid by another transaction', state: 'done' }]
-  if (stage === 'failed') return [setback]
+  if (stage === 'failed') return [setback, ...filling(transfer)]
 
   const waiting = stage === 'pending' ? 'now' : 'held'
   const sent: Step = transfer.id
     ? { title, state: 'done', time: source.time }
     : { title, state: waiting, detail: stage === 'pending' ? 'Waiting for a block' : 'A reorg replaced its block' }
-  const steps = [sent, ...crossing(transfer), ...(refund ? crossing(refund) : []), settling(transfer)]
+  const steps = [
+    sent,
+    ...filling(transfer),
+    ...crossing(transfer),
+    ...(refund ? crossing(refund) : []),
+    ...goingOn(transfer),
+    settling(transfer),
+  ]
 
   // Only the first unfinished step is under way.
   const current = steps.find(({ state }) => state !== 'done' && state !== 'turned')
@@ -108,9 +128,47 @@ export function stepsOf(transfer: Transfer): Step[] {
   return steps
 }
 
+function filling({ fill, direction }: Transfer): Step[] {
+  if (!fill) return []
+  const { have, need } = fill.tx.confirmations ?? {}
+  const detail = fill.final ? 'Final' : `Spendable, with ${have} of ${need} blocks until it is final`
+  return [{ title: `Paid by a filler on ${destinationName(direction)}`, state: 'done', detail, time: fill.tx.time }]
+}
+
+/** What follows the first leg of an onward transfer. It has none if that leg paid the refund address, or was voided. */
+function goingOn(transfer: Transfer): Step[] {
+  const { onward, stage, reason } = transfer
+  if (!onward || (!onward.forward_by && !reason)) return []
+  const [{ forwarded, returned, deposit }, last] = [onward, lastName(transfer)]
+  const back = (title: string, time?: string): Step => ({
+    title: `${title} on ${ledgerNames.ashgrove}`,
+    state: time ? 'turned' : 'later',
+    time,
+  })
+  if (returned || reason === 'return') return [back(returned ? 'Returned as dollars' : 'Return as dollars', returned?.time)]
+  const sentOn: Step = {
+    title: `${forwarded ? 'Sent' : 'Going'} on to ${last}`,
+    state: forwarded ? 'done' : 'later',
+    time: forwarded?.time,
+  }
+  if (stage === 'arrived') return [sentOn, { title: `Delivered on ${last}`, state: 'done', time: deposit?.destination?.time }]
+  if (deposit?.skipped) {
+    const turned: Step = { title: `Turned back by ${last}`, state: 'turned', time: deposit.destination?.time }
+    return [
+      sentOn,
+      turned,
+      back(stage === 'owed' ? 'Held for the refund address' : 'Refund as dollars', deposit.refund?.destination?.time),
+    ]
+  }
+  if (stage === 'voided') return [sentOn, { title: 'Voided by a repair', state: 'turned' }]
+  const hold = forwarded && reason && holds[reason]
+  return [sentOn, { title: `Delivery on ${last}`, state: hold ? 'held' : 'later', detail: hold }]
+}
+
 const debtOf = (kind: Transfer['kind']): string => (kind === 'refund' ? refundHeld : stages.owed[0])
 
-function crossing(leg: Transfer): Step[] {
+function crossing(whole: Transfer): Step[] {
+  const leg: Transfer = whole.onward?.forward_by ? { ...whole, stage: 'released' } : whole // The stage is then the second leg's.
   const { stage, source, signatures, destination, direction, kind } = leg
   // These stages say nothing of how far the transfer has come. If they are its refund's, it has a destination itself.
   if (stage === 'held' && !leg.refund) return [{ title: 'On hold', state: 'held', detail: 'The two ledgers disagree' }]
@@ -126,7 +184,7 @@ function crossing(leg: Transfer): Step[] {
   ]
 }
 
-function delivery({ stage, reason, destination, direction, kind, skipped, deadline }: Transfer): Step {
+function delivery({ stage, reason, destination, direction, kind, skipped, deadline, fill, onward }: Transfer): Step {
   const [ledger, time] = [destinationName(direction), destination?.time]
   if (skipped) {
     const isEarly = Date.parse(time ?? '') <= Date.parse(deadline ?? '') // A wind-down makes every deposit expire.
@@ -136,15 +194,17 @@ function delivery({ stage, reason, destination, direction, kind, skipped, deadli
   }
   if (stage === 'owed') return { title: debtOf(kind), state: 'turned', detail: "The dollar's issuer blocks the address", time }
   if (stage === 'voided') return { title: 'Voided by a repair', state: 'turned', time }
-  const [done, due] = kind === 'refund' ? ['Returned to the sender', 'Return to the sender'] : ['Delivered', 'Delivery']
+  if (onward && stage === 'refunded') return { title: `Returned as dollars on ${ledger}`, state: 'turned', time }
+  const [done, due] = (kind === 'refund' && ['Returned to the sender', 'Return to the sender']) ||
+    (fill && stage !== 'minted' && ['Filler repaid', 'Repayment of the filler']) ||
+    (onward && ['Passed through', 'Passing through']) || ['Delivered', 'Delivery']
   if (destination) return { title: `${done} on ${ledger}`, state: 'done', time }
   const hold = reason && holds[reason]
   return { title: `${due} on ${ledger}`, state: hold ? 'held' : 'later', detail: hold }
 }
 
 function settling(transfer: Transfer): Step {
-  const { destination } = transfer.refund ?? transfer
-  const step = counted(transfer.final ? 'Final' : 'Becoming final', transfer.final, 'blocks', destination?.confirmations)
+  const step = counted(transfer.final ? 'Final' : 'Becoming final', transfer.final, 'blocks', lastTxOf(transfer)?.confirmations)
   return transfer.final ? { ...step, detail: 'No reorg is expected to undo it' } : step
 }
 

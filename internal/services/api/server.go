@@ -105,13 +105,30 @@ func (s *server) mount(registry prometheus.Registerer) {
 	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
 
 	mux := http.NewServeMux()
-	web.Register(mux, s.webEnd(protocol.Ashgrove), s.webEnd(protocol.Brindle), s.config.GatewayURLs)
+	web.Register(mux, s.site, s.config.GatewayURLs)
 	for _, path := range []string{"/v1/", "/openapi.json"} {
 		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 			mux.Handle(method+" "+path, guarded)
 		}
 	}
 	s.public = mux
+}
+
+// site lists every route, since the app refuses the contracts of all as recipients.
+func (s *server) site() web.Site {
+	site := web.Site{Route: s.webRoute(), Home: s.route.Home}
+	for _, route := range s.routes.network {
+		listed := web.Route{Name: route.Name, Ashgrove: web.End{End: route.Ashgrove}, Brindle: web.End{End: route.Brindle}}
+		if served := s.routes.servers[route.Name]; served != nil {
+			listed = served.webRoute()
+		}
+		site.Routes = append(site.Routes, listed)
+	}
+	return site
+}
+
+func (s *server) webRoute() web.Route {
+	return web.Route{Name: s.route.Name, Ashgrove: s.webEnd(protocol.Ashgrove), Brindle: s.webEnd(protocol.Brindle)}
 }
 
 func (s *server) webEnd(side protocol.Side) web.End {

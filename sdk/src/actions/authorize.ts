@@ -1,13 +1,16 @@
 import { type Address, type Hex, hashTypedData, toHex } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
-import { toUnits } from '../model/amount.ts'
+import { fromUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
 import { UnconfirmedError } from '../model/errors.ts'
-import { type Order, validate } from '../model/order.ts'
+import { type Order, totalOf, validate } from '../model/order.ts'
+import { isFull, lastChainOf } from '../model/terms.ts'
 import { admit } from '../paying/admit.ts'
 import { type Authorization, typedOrder } from '../paying/authorization.ts'
+import { refuseIfPaidElsewhere } from '../paying/elsewhere.ts'
 import { fundsOf, needsAllowance } from '../paying/funds.ts'
 import { resultOf } from '../paying/instant.ts'
+import { admitOnward } from '../paying/onward.ts'
 import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
@@ -53,11 +56,13 @@ export const authorize = reading(
       await resultOf(trestle, lookup, { minBlock }) // It throws if the reference has paid something else.
       return { ...authorization, validBefore: 0 }
     }
+    await refuseIfPaidElsewhere(trestle, lookup, head)
     await admit(trestle, lookup, head)
+    await admitOnward(trestle, lookup, head)
     const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)
 
     const { spender, allowance, domain } = await fundsOf(source, from, head)
-    const [isDeposit, isAllowed] = [order.direction === 'deposits', allowance >= toUnits(order.amount)]
+    const [isDeposit, isAllowed] = [order.direction === 'deposits', allowance >= totalOf([order])]
     const byAllowance = await needsAllowance(source, from, head)
     if (byAllowance && !isAllowed && !(isDeposit && domain)) {
       const [cause, role] = isDeposit
@@ -66,7 +71,7 @@ export const authorize = reading(
       refuse(
         head,
         'insufficient_allowance',
-        `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${order.amount}. Or send the order from that account, which approves it.`,
+        `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${fromUnits(totalOf([order]))}. Or send the order from that account, which approves it.`,
       )
     }
     authorization.batches = toHex(BigInt(authorization.batches) ^ (await repairMarkOf(source, head)), { size: 32 })
@@ -83,19 +88,20 @@ export const authorize = reading(
 
 /** Returns an authorization, without signatures, of an order that the lookup has just found unpaid. */
 export function unsigned(
-  { orders: [order], from, batches }: PaymentLookup,
+  { orders: [order], from, batches, source }: PaymentLookup,
   bridge: Address,
   head: Head,
   validFor = 3600,
 ): Authorization {
   // The contract checks block time, but the block time of a halted ledger jumps to the present when it resumes.
   const now = Math.max(Number(head.timestamp), Math.floor(Date.now() / 1000))
-  return { order, from, bridge, validBefore: now + validFor, batches, signature: '0x' }
+  const lastChainId = lastChainOf(source.route, order)
+  return { order, from, bridge, validBefore: now + validFor, batches, signature: '0x', ...(lastChainId && { lastChainId }) }
 }
 
-/** Signs the EIP-3009 transfer of a deposit to the Escrow. Its nonce ties it to that one authorization. */
+/** Signs the EIP-3009 transfer of a deposit: to the Escrow, or with its fee to the Vault. Its nonce ties it to that one authorization. */
 export async function signForToken(trestle: Trestle, account: Signer, authorization: Authorization, head: Head): Promise<Hex> {
-  const { order, from, validBefore } = authorization
+  const { order, from, bridge, validBefore } = authorization
   const source = sourceOf(trestle, 'deposits')
   // SECURITY: the nonce is computed locally, so that a node cannot substitute another recipient.
   const nonce = hashTypedData(typedOrder(trestle.deployment, authorization))
@@ -105,8 +111,8 @@ export async function signForToken(trestle: Trestle, account: Signer, authorizat
     primaryType: 'ReceiveWithAuthorization',
     message: {
       from,
-      to: source.custodian,
-      value: toUnits(order.amount),
+      to: isFull(order) ? bridge : source.custodian,
+      value: totalOf([order]),
       validAfter: 0n,
       validBefore: BigInt(validBefore),
       nonce,

@@ -5,7 +5,9 @@ import { mintAbi } from '../generated/abi.ts'
 import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
 import { type Numbered, windowSeries } from '../model/numbered.ts'
+import type { Order } from '../model/order.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
+import { withElsewhere } from '../paying/elsewhere.ts'
 import { withInstant } from '../paying/instant.ts'
 import { refuseUnclean } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
@@ -14,14 +16,15 @@ import { checkChain } from '../reading/ledger.ts'
 import { type ReferenceState, usesOf } from '../reading/uses.ts'
 import { reading } from './abortable.ts'
 
-export type LookUpParameters = Abortable & ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] }
+export type LookUpParameters = Abortable &
+  ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] } & Pick<Order, 'thisRouteOnly'>
 
 /** The state of each reference that was asked about, in order. */
 export type States = { states: ReferenceState[]; asOf: AsOf }
 
-/** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. */
+/** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. A text is also `paid` if another route has paid it. */
 export const lookUp = reading(
-  async (trestle: Trestle, { direction, from, references, ...options }: LookUpParameters): Promise<States> => {
+  async (trestle: Trestle, { direction, from, references, thisRouteOnly, ...options }: LookUpParameters): Promise<States> => {
     references.forEach(validateReference)
     const source = sourceOf(trestle, direction)
     const head = await readHead(trestle, source, options)
@@ -33,7 +36,8 @@ export const lookUp = reading(
       head,
     )
     refuseUnclean(uses, head)
-    return { states: await withInstant(trestle, source, uses, options), asOf: head.asOf }
+    const states = await withInstant(trestle, source, uses, options)
+    return { states: thisRouteOnly ? states : await withElsewhere(trestle, source, uses, states, head), asOf: head.asOf }
   },
 )
 

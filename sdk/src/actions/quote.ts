@@ -1,14 +1,18 @@
-import { ApiError, answer, type Schemas } from '../api.ts'
+import { createApi, type Schemas } from '../api.ts'
 import type { Trestle } from '../client.ts'
-import { fromUnits, toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
 import { action, RefusedError } from '../model/errors.ts'
-import { type Terms, validateTerms } from '../model/order.ts'
-import { checkNoDeadEnd } from '../paying/recipients.ts'
+import { apiUrlsOf, routeIn } from '../model/network.ts'
+import { validateTerms } from '../model/order.ts'
+import type { Terms } from '../model/terms.ts'
+import { type FastQuote, quoteFills, quoteOn } from '../paying/quotes.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 
 /** An `Order` can be passed as it is. */
 export type QuoteParameters = Abortable & ReadOptions & Terms
+
+/** That of an onward transfer is its first leg's, and has the second leg's as `onward`. */
+export type Quote = Schemas['Quote'] & { fast?: FastQuote; onward?: Schemas['Quote'] }
 
 /**
  * Returns the lane, expected wait, room under the caps and pause state for a transfer that is sent now. Like `send`, it refuses
@@ -18,16 +22,21 @@ export const quote = action(
   async (
     { api, deployment }: Pick<Trestle, 'api' | 'deployment'>,
     { signal, minBlock, ...terms }: QuoteParameters,
-  ): Promise<Schemas['Quote']> => {
+  ): Promise<Quote> => {
     validateTerms(deployment, terms)
-    const { direction, amount, to, lifetime } = terms
-    const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to, lifetime, min_block: minBlock }
-    const found = await answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
-      throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
-    })
-    if (to && found.recipient_refused) {
-      checkNoDeadEnd(to, (await answer(api.GET('/v1/dead-ends', { params: { query: { addresses: to } }, signal }))).addresses)
+    const { amount, to, fast, onward, refundTo } = terms
+    if (onward) {
+      const last = createApi(apiUrlsOf(routeIn(deployment.network, onward), api.urls))
+      const [first, second] = await Promise.all([
+        quoteOn(api, { ...terms, to: refundTo }, { signal, minBlock }),
+        quoteOn(last, { direction: 'deposits', amount, to }, { signal }),
+      ])
+      return { ...first, fits: first.fits && second.fits, onward: second }
     }
-    return found
+    if (fast && !deployment.brindle.fills) {
+      throw new RefusedError("The deployment's contracts do not have fast deposits.", { code: 'unsupported' })
+    }
+    const found = await quoteOn(api, terms, { signal, minBlock })
+    return fast ? { ...found, fast: await quoteFills(api, terms, found, { signal }) } : found
   },
 )

@@ -1,5 +1,6 @@
 import { sourceOf, type Trestle } from '../client.ts'
 import { type Order, validate } from '../model/order.ts'
+import { validateOwn } from '../model/terms.ts'
 import { type Authorization, callOf } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
@@ -25,6 +26,7 @@ export type SendParameters = SenderOptions & {
  */
 export const send = sending(async (trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> => {
   validate(trestle.deployment, order)
+  validateOwn(order)
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(sender.account)]
   const lookup = new PaymentLookup(source, from, [order])
   await checkChain(source)

@@ -1,9 +1,10 @@
 import type { Address, Hash } from 'viem'
 import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
-import type { Trestle } from '../client.ts'
-import { toUnits } from '../model/amount.ts'
+import { onRoute, type Trestle } from '../client.ts'
+import { type Amount, toUnits } from '../model/amount.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
-import { aborted, action, describe, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { aborted, action, describe, RefusedError, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { parseId } from '../model/id.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
@@ -16,6 +17,8 @@ export type WaitOptions<Seen> = Abortable &
   ReadOptions & {
     /** Also waits for finality on the destination chain. Set this before acting on the result. */
     final?: boolean
+    /** Ends the wait for a fast deposit as soon as a filler has paid its recipient, or with `final` once that payment is final. */
+    spendable?: boolean
     /** Called whenever something has changed. */
     onProgress?: (seen: Seen) => void
     /** Called with each transient error, such as an unreachable API. The wait continues. */
@@ -129,8 +132,9 @@ export function tell<Value>(listener: ((value: Value) => void) | undefined, valu
  * transfer of the other direction, or queue a refund, that has both.
  */
 export function isTransferOf(transfer: Transfer, from: Address, order: Order): boolean {
-  const { direction, to, amount } = order
+  const { direction, to, amount, onward } = order
   return (
+    (onward ? transfer.to === onward.toLowerCase() : !transfer.onward) &&
     transfer.direction === direction &&
     transfer.kind !== 'refund' &&
     transfer.sender?.toLowerCase() === from.toLowerCase() &&
@@ -144,17 +148,56 @@ export function isTransferOf(transfer: Transfer, from: Address, order: Order): b
  * A replica that is behind may be on a branch that a reorg has replaced. And until a transfer is confirmed, its number may go to
  * an equal one, whose delivery is not its own.
  */
-export function isOver(transfer: Transfer, behind: boolean, { final }: { final?: boolean }): boolean {
+export function isOver(
+  transfer: Transfer,
+  behind: boolean,
+  { final, spendable }: Pick<WaitOptions<never>, 'final' | 'spendable'>,
+): boolean {
+  if (spendable && !behind && transfer.fill && (transfer.fill.final || !final)) return true
   const { have = 0, need = 0 } = transfer.source.confirmations ?? {}
   return !behind && have >= need && (transfer.final || (!final && transfer.reason === undefined))
 }
 
 /** The client's later reads show where the money has arrived. */
-export function end({ seen }: Trestle, transfer: Found): Found {
-  const { destination } = transfer.refund ?? transfer
-  if (destination?.block) remember(seen, `${destination.ledger}:${destination.block}`)
+export function end(trestle: Trestle, transfer: Found): Found {
+  rememberEnd(trestle, transfer)
   return transfer
 }
+
+function rememberEnd({ seen, routes }: Trestle, { refund, destination, fill, onward }: Transfer): void {
+  for (const tx of [(refund ?? { destination }).destination, fill?.tx, onward?.returned]) {
+    if (tx?.block) remember(seen, `${tx.ledger}:${tx.block}`)
+  }
+  const last = routes.get(onward?.deposit?.route ?? '')
+  if (last && onward?.deposit) rememberEnd(last, onward.deposit)
+}
+
+/** What a transfer's recipient has been paid, and in which transaction. A filler's payment stands whatever the stage. */
+export function creditOf({
+  stage,
+  amount,
+  paid_out,
+  destination,
+  fill,
+  onward,
+}: Transfer): { amount: Amount; tx: Schemas['Tx'] } | undefined {
+  if (fill) return { amount: fill.received, tx: fill.tx }
+  if (stage === 'arrived') return onward?.deposit && creditOf(onward.deposit)
+  const isPaid = (stage === 'minted' || stage === 'released') && amount !== undefined && destination !== undefined
+  return isPaid ? { amount: paid_out ?? amount, tx: destination } : undefined
+}
+
+/** Returns the transfer with an ID, such as `cedar/deposits/0/17`. One that names no route is the first route's. */
+export const getTransfer = action(
+  async (trestle: Trestle, { id, signal, minBlock }: Abortable & ReadOptions & { id: string }): Promise<Found> => {
+    const parts = parseId(id)
+    if (!parts) throw new RefusedError(`"${id}" is not a transfer's ID, such as deposits/0/17.`)
+    const { route, ...path } = parts
+    const params = { path, query: { min_block: minBlock } }
+    const found = await answer(onRoute(trestle, route).api.GET('/v1/transfers/{direction}/{lane}/{number}', { params, signal }))
+    return { ...found.transfer, asOf: found.as_of }
+  },
+)
 
 export const pause = action(async ({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> => {
   await nextTick(pollingInterval, signal)

@@ -38,6 +38,27 @@ export const minterAbi = [
   {"type":"error","name":"WrongChain","inputs":[{"name":"given","type":"uint256"},{"name":"expected","type":"uint256"}]},
 ] as const
 
+export const vaultModulesAbi = [
+  {"type":"function","name":"depositFast","inputs":[{"name":"lifetime","type":"uint32"},{"name":"offer","type":"tuple","components":[{"name":"feeBps","type":"uint16"},{"name":"fillBy","type":"uint40"}]},{"name":"batch","type":"tuple","components":[{"name":"batches","type":"bytes32"},{"name":"link","type":"tuple","components":[{"name":"previous","type":"bytes24"},{"name":"id","type":"bytes32"},{"name":"tags","type":"bytes"}]},{"name":"groups","type":"tuple[]","components":[{"name":"firstRef","type":"bytes32"},{"name":"texts","type":"bytes"},{"name":"payments","type":"bytes"}]}]}],"outputs":[],"stateMutability":"payable"},
+  {"type":"function","name":"depositOrder","inputs":[{"name":"order","type":"tuple","components":[{"name":"recipient","type":"address"},{"name":"amount","type":"uint256"},{"name":"lifetime","type":"uint32"},{"name":"ref","type":"bytes32"},{"name":"fee","type":"uint256"},{"name":"feeRecipient","type":"address"},{"name":"offer","type":"tuple","components":[{"name":"feeBps","type":"uint16"},{"name":"fillBy","type":"uint40"}]}]},{"name":"authorization","type":"tuple","components":[{"name":"owner","type":"address"},{"name":"validBefore","type":"uint256"},{"name":"batches","type":"bytes32"},{"name":"signature","type":"bytes"}]},{"name":"tokenSignature","type":"bytes"}],"outputs":[],"stateMutability":"payable"},
+  {"type":"function","name":"parts","inputs":[],"outputs":[{"name":"","type":"tuple","components":[{"name":"end","type":"address"},{"name":"delivery","type":"address"},{"name":"orders","type":"address"},{"name":"batches","type":"address"},{"name":"onward","type":"address"},{"name":"filling","type":"address"},{"name":"rows","type":"address"},{"name":"fills","type":"address"},{"name":"forwarder","type":"address"}]}],"stateMutability":"view"},
+  {"type":"function","name":"switches","inputs":[],"outputs":[{"name":"","type":"tuple","components":[{"name":"depositsClosed","type":"bool"},{"name":"onwardOpen","type":"bool"}]}],"stateMutability":"view"},
+  {"type":"error","name":"DepositsClosed","inputs":[]},
+  {"type":"error","name":"NoSuchModule","inputs":[{"name":"name","type":"string"}]},
+] as const
+
+export const minterModulesAbi = [
+  {"type":"function","name":"burnOnward","inputs":[{"name":"chainId","type":"uint256"},{"name":"refundTo","type":"address"},{"name":"batch","type":"tuple","components":[{"name":"batches","type":"bytes32"},{"name":"link","type":"tuple","components":[{"name":"previous","type":"bytes24"},{"name":"id","type":"bytes32"},{"name":"tags","type":"bytes"}]},{"name":"groups","type":"tuple[]","components":[{"name":"firstRef","type":"bytes32"},{"name":"texts","type":"bytes"},{"name":"payments","type":"bytes"}]}]}],"outputs":[],"stateMutability":"payable"},
+  {"type":"function","name":"burnOrder","inputs":[{"name":"order","type":"tuple","components":[{"name":"chainId","type":"uint256"},{"name":"recipient","type":"address"},{"name":"amount","type":"uint256"},{"name":"fee","type":"uint256"},{"name":"feeRecipient","type":"address"},{"name":"refundTo","type":"address"},{"name":"submitter","type":"address"},{"name":"ref","type":"bytes32"}]},{"name":"authorization","type":"tuple","components":[{"name":"owner","type":"address"},{"name":"validBefore","type":"uint256"},{"name":"batches","type":"bytes32"},{"name":"signature","type":"bytes"}]}],"outputs":[],"stateMutability":"payable"},
+  {"type":"error","name":"NotSubmitter","inputs":[{"name":"caller","type":"address"}]},
+  {"type":"error","name":"OnwardClosed","inputs":[]},
+  {"type":"error","name":"RefundAddressNeeded","inputs":[]},
+] as const
+
+export const forwarderAbi = [
+  {"type":"function","name":"routeTo","inputs":[{"name":"chainId","type":"uint40"}],"outputs":[{"name":"","type":"address"}],"stateMutability":"view"},
+] as const
+
 export const mintAbi = [
   {"type":"function","name":"refused","inputs":[{"name":"recipient","type":"address"}],"outputs":[{"name":"","type":"bool"}],"stateMutability":"view"},
   {"type":"function","name":"windowOf","inputs":[{"name":"owner","type":"address"}],"outputs":[{"name":"","type":"tuple","components":[{"name":"highest","type":"uint32"},{"name":"used","type":"uint64"},{"name":"usedAt","type":"uint40"}]}],"stateMutability":"view"},

@@ -23,7 +23,7 @@ export type End = {
   /** The end of version 1 that this bridge took over. */
   version1_bridge?: Address
   name?: string
-  /** The API lists these three, and an older file does not. They are used only to refuse them as recipients. */
+  /** The API lists these three, and an older file does not. */
   governance?: Address
   references?: Address
   slot?: Address

@@ -8,6 +8,8 @@ export type Payment = {
   amount: bigint
   /** An instant payment stays on Brindle, and has no lane. */
   lane?: number
+  /** The chain ID of an onward transfer's last ledger. */
+  lastChain?: number
   tx: Hash
   block: bigint
   blockHash: Hash
@@ -20,11 +22,14 @@ export type Payment = {
 /** An owner's payments in one block, and the block before it in which a reference's series was used. */
 export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: bigint }
 
-/** A delivery. Its addresses are in lower case, and a burn's sender is zero. */
+/** A delivery. Its addresses are in lower case, and its sender is zero if its header does not show who sent it. */
 export type Delivery = { sender: Address; recipient: Address; amount: bigint; tx: Hash }
 
 /** What one repair has rewound, by recipient and amount. */
 export type Rewound = Map<string, Delivery[]>
+
+/** The kinds of entry that are not read like a plain deposit or burn. Types.sol lists all. */
+export const kinds = { fastDeposit: 4, onwardBurn: 5, onwardDeposit: 6 }
 
 /** The bytes of a packed payment: a recipient (20) and an amount (5). */
 export const paymentSize = 25

@@ -33,7 +33,7 @@ export const defaultLifetime = hour
 /** The time allowed for relaying a transfer once the caps have room for it. */
 const deliveryMargin = 120
 /** The Vault shortens a longer lifetime to this. */
-const maxLifetime = 26 * hour
+export const maxLifetime = 26 * hour
 
 const sum = (values: readonly number[]) => values.reduce((total, value) => total + value, 0)
 

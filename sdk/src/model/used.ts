@@ -5,9 +5,9 @@ import type { ErrorCode } from './codes.ts'
 import { RefusedError } from './errors.ts'
 import type { Reference } from './reference.ts'
 
-/** A reference that can pay nothing more, and the payment that it has made, if any. */
+/** A reference that can pay nothing more, and the payment that it has made, if any. `route` is set if another route made that. */
 export type Used =
-  | { reference: Reference; state: 'paid'; tx: Hash; to: Address; amount: Amount }
+  | { reference: Reference; state: 'paid'; tx: Hash; to: Address; amount: Amount; route?: string }
   | { reference: Reference; state: 'cancelled' | 'expired' }
 
 /** Some of the references are used, so this call sent nothing. Unless it is a subclass, each of them has paid its order. */

@@ -7,6 +7,8 @@ import { checkRecipient } from '../model/deployment.ts'
 import { CannotTellError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { atBest, capWait, outlasts, type Queue } from '../model/queue.ts'
+import { isFull, lifetimeOf, payeesOf } from '../model/terms.ts'
+import { type Features, featuresOf } from '../reading/features.ts'
 import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
 import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
@@ -36,7 +38,8 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
     fundsOf(source, from, head),
     readIssuance(source, head, [from]),
   ])
-  for (const order of orders) admitAtSource(source, status, order, head)
+  const features = await featuresOf(source, head)
+  for (const order of orders) admitAtSource(source, { ...status, ...features }, order, head)
   admitBurn(issuance, from, head)
   const needed = totalOf(orders)
   if (balance < needed)
@@ -52,11 +55,12 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 
-export function admitAtSource(source: Ledger, status: Status, order: Order, head: Head): void {
+export function admitAtSource(source: Ledger, status: Status & Features, order: Order, head: Head): void {
   if (status.phase === waiting) {
     refuse(head, 'not_open', `The bridge is not open yet on ${source.name}, because its predecessor has not handed over.`)
   }
   refuseIfStopped(source, status, order, head)
+  admitFeatures(source, status, order, head)
   if (toUnits(order.amount) < status.terms.minimum) {
     refuse(head, 'amount_out_of_range', `${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
   }
@@ -67,6 +71,18 @@ export function admitAtSource(source: Ledger, status: Status, order: Order, head
       `${order.amount} is more than the largest transfer, ${fromUnits(status.laneLimits[2])}. Send it in parts.`,
     )
   }
+}
+
+function admitFeatures({ name, route }: Ledger, features: Features, order: Order, head: Head): void {
+  if (features.depositsClosed && order.direction === 'deposits') {
+    refuse(head, 'route_retired', `The route ${route.name} is retired, and takes no more deposits. Its holders can still leave.`)
+  }
+  const lacked =
+    (order.fast && !(features.hasOrders && features.hasBatches) && 'fast deposits') ||
+    (order.onward && !(features.hasOrders && features.hasOnward) && 'onward transfers') ||
+    (isFull(order) && !features.hasOrders && 'orders with a fee or a submitter')
+  if (lacked) refuse(head, 'unsupported', `This bridge's contracts do not have ${lacked}. Its admin can add them by a move.`)
+  if (order.onward && !features.onwardOpen) refuse(head, 'cannot_go_on', `The admin has not opened onward transfers on ${name}.`)
 }
 
 type Arrival = {
@@ -87,7 +103,7 @@ export async function arrivalOf(
   const isDeposit = source.side === 'ashgrove'
   const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
   const far = ledger && { ledger, head: await readHead(trestle, ledger, {}) }
-  const payees = [...new Set(sent.flatMap(({ from, order }) => (isAddressEqual(from, order.to) ? [] : order.to)))]
+  const payees = [...new Set(sent.flatMap(({ from, order }) => payeesOf(order).filter((each) => !isAddressEqual(from, each))))]
   const finding = findDeadEnds(trestle, payees, { ledger: source, head }, far)
   finding.catch(() => {}) // It is awaited last, since the other reads name the cause of a failure better.
   const [overrun, there] = await Promise.all([
@@ -104,20 +120,23 @@ export async function arrivalOf(
     inFlight[lane] = (inFlight[lane] ?? 0n) + times * toUnits(order.amount)
   }
   const admit: Arrival['admit'] = (order) => {
-    checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {})
-    checkNoDeadEnd(order.to, deadEnds)
+    for (const payee of payeesOf(order)) {
+      checkRecipient(payee, outbox.contracts, there?.status.contracts ?? {})
+      checkNoDeadEnd(payee, deadEnds)
+    }
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     const clash = instant?.get(order)
     if (clash) refuseWith(there?.head ?? head, clash)
     if (!ledger || !there) return
     refuseIfStopped(ledger, there.status, order, there.head)
-    if (there.blocked.has(order.to)) {
+    const payee = paidThere(order)
+    if (payee && there.blocked.has(payee)) {
       refuse(
         there.head,
         'recipient_blocked',
         isDeposit
-          ? `${ledger.name} refuses to credit ${order.to}, so the deposit would only be refunded.`
-          : `The dollar's issuer blocks ${order.to}, so the money would be owed to it and not paid.`,
+          ? `${ledger.name} refuses to credit ${payee}, so the deposit would only be refunded.`
+          : `The dollar's issuer blocks ${payee}, so the money would be owed to it and not paid.`,
       )
     }
     if (!order.ignoreQueue)
@@ -146,6 +165,9 @@ export async function arrivalOf(
   return { destination: ledger && there && { ledger, ...there }, count, admit }
 }
 
+/** Whom the route's own destination would pay, if the order says. */
+const paidThere = ({ onward, refundTo, to }: Order): Address | undefined => (onward ? refundTo : to)
+
 /** The seconds of a deposit's lifetime that a late finality tag uses up. */
 async function tagOverrun(ledger: Ledger, { finalityTag }: Status, head: Head): Promise<number> {
   if (finalityTag === 0) return 0
@@ -153,8 +175,8 @@ async function tagOverrun(ledger: Ledger, { finalityTag }: Status, head: Head): 
   return Math.max(0, Number(head.timestamp - tagged.timestamp) - tagAllowance)
 }
 
-function wouldExpire({ direction, ignoreQueue, lifetime }: Order, wait: number): boolean {
-  return direction === 'deposits' && !ignoreQueue && outlasts(wait, lifetime)
+function wouldExpire(order: Order, wait: number): boolean {
+  return order.direction === 'deposits' && !order.ignoreQueue && outlasts(wait, lifetimeOf(order))
 }
 
 function admitWait(head: Head, order: Order, wait: number, culprit: string): void {
@@ -175,7 +197,7 @@ function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { di
 
 /** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
 async function readDestination(ledger: Ledger, head: Head, source: Ledger, orders: readonly Order[]): Promise<Destination> {
-  const recipients = [...new Set(orders.map(({ to }) => to))]
+  const recipients = [...new Set(orders.flatMap((order) => paidThere(order) ?? []))]
   const blocks =
     ledger.side === 'brindle'
       ? { address: ledger.custodian, abi: mintAbi, functionName: 'refused' }

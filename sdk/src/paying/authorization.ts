@@ -9,11 +9,14 @@ import {
   isHash,
   isHex,
   type TypedDataDefinition,
+  zeroAddress,
 } from 'viem'
-import { minterAbi, vaultAbi } from '../generated/abi.ts'
-import type { Deployment } from '../model/deployment.ts'
+import { minterAbi, minterModulesAbi, vaultAbi, vaultModulesAbi } from '../generated/abi.ts'
+import { toUnits } from '../model/amount.ts'
 import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
-import { asBurn, asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
+import type { RouteIn } from '../model/network.ts'
+import { asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
+import { isFull, lastChainOf, offerOf } from '../model/terms.ts'
 import { type Head, refuseWith } from '../reading/head.ts'
 import { isByKey } from '../transactions/account.ts'
 import { spareGasOf } from './groups.ts'
@@ -31,7 +34,9 @@ export type Authorization = {
    */
   batches: Hash
   signature: Hex
-  /** Lets the Escrow take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
+  /** The chain ID of an onward transfer's last ledger. */
+  lastChainId?: number
+  /** Lets the bridge take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
   tokenSignature?: Hex
 }
 
@@ -54,10 +59,48 @@ const types = {
     { name: 'validBefore', type: 'uint256' },
     { name: 'batches', type: 'bytes32' },
   ],
+  DepositOrder: [
+    { name: 'owner', type: 'address' },
+    { name: 'chainId', type: 'uint256' },
+    { name: 'recipient', type: 'address' },
+    { name: 'amount', type: 'uint256' },
+    { name: 'lifetime', type: 'uint32' },
+    { name: 'ref', type: 'bytes32' },
+    { name: 'fee', type: 'uint256' },
+    { name: 'feeRecipient', type: 'address' },
+    { name: 'fillFeeBps', type: 'uint16' },
+    { name: 'fillBy', type: 'uint40' },
+    { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
+  ],
+  BurnOrder: [
+    { name: 'owner', type: 'address' },
+    { name: 'chainId', type: 'uint256' },
+    { name: 'recipient', type: 'address' },
+    { name: 'amount', type: 'uint256' },
+    { name: 'fee', type: 'uint256' },
+    { name: 'feeRecipient', type: 'address' },
+    { name: 'refundTo', type: 'address' },
+    { name: 'submitter', type: 'address' },
+    { name: 'ref', type: 'bytes32' },
+    { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
+  ],
 } as const
 
+/** The fields of every type that an order of its direction can have. Each type and each call takes those that it names. */
+function fieldsOf(deployment: RouteIn, order: Order) {
+  const [offer, { fee = '0', feeTo = zeroAddress, refundTo = zeroAddress, submitter = zeroAddress }] = [offerOf(order), order]
+  const paidOn = lastChainOf(deployment, order) ?? deployment[order.direction === 'deposits' ? 'brindle' : 'ashgrove'].chain_id
+  return {
+    ...asDeposit(order),
+    ...{ chainId: BigInt(paidOn), fee: toUnits(fee), feeRecipient: feeTo, refundTo, submitter },
+    ...{ offer, fillFeeBps: offer.feeBps, fillBy: offer.fillBy },
+  }
+}
+
 /** Refuses what is not an authorization at all. A sponsor gets them from strangers. */
-export function validateAuthorization(deployment: Deployment, authorization: Authorization): void {
+export function validateAuthorization(deployment: RouteIn, authorization: Authorization): void {
   const { order, from, validBefore, batches, signature, tokenSignature = '0x' }: Authorization = Object(authorization)
   const isBytes = (text: unknown) => isHex(text) && text.length % 2 === 0
   const checks = {
@@ -85,7 +128,7 @@ export function refuseIfStale(authorization: Authorization, endpoint: Address, r
 }
 
 /** SECURITY: the contracts check no signature if the caller is the sender, so a stranger's order would spend the payer's own money. */
-export async function refuseIfForgedAs(payer: Address, deployment: Deployment, authorization: Authorization): Promise<void> {
+export async function refuseIfForgedAs(payer: Address, deployment: RouteIn, authorization: Authorization): Promise<void> {
   const { from, signature } = authorization
   if (!isAddressEqual(from, payer) || (await isByKey(from, typedOrder(deployment, authorization), signature))) return
   throw new RefusedError(
@@ -95,25 +138,33 @@ export async function refuseIfForgedAs(payer: Address, deployment: Deployment, a
 
 /** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */
 export function typedOrder(
-  deployment: Deployment,
+  deployment: RouteIn,
   { order, from, bridge, validBefore, batches }: Authorization,
 ): TypedDataDefinition {
   const chainId = deployment[order.direction === 'deposits' ? 'ashgrove' : 'brindle'].chain_id
   const domain = { name: 'Trestle', version: '1', chainId, verifyingContract: bridge }
-  const common = { owner: from, validBefore: BigInt(validBefore), batches }
-  if (order.direction === 'deposits') {
-    return { domain, types: { Deposit: types.Deposit }, primaryType: 'Deposit', message: { ...common, ...asDeposit(order) } }
-  }
-  return { domain, types: { Burn: types.Burn }, primaryType: 'Burn', message: { ...common, ...asBurn(deployment, order) } }
+  const fields = { ...fieldsOf(deployment, order), owner: from, validBefore: BigInt(validBefore), batches }
+  const primaryType = `${order.direction === 'deposits' ? 'Deposit' : 'Burn'}${isFull(order) ? 'Order' : ''}` as const
+  const message = Object.fromEntries(types[primaryType].map(({ name }) => [name, fields[name]]))
+  return { domain, types: { [primaryType]: types[primaryType] } as never, primaryType, message }
 }
 
 /** The call that carries out one authorization. */
-export function callOf(deployment: Deployment, authorization: Authorization): { data: Hex; spareGas: bigint } {
+export function callOf(deployment: RouteIn, authorization: Authorization): { data: Hex; spareGas: bigint } {
   const { order, from, validBefore, batches, signature, tokenSignature = '0x' } = authorization
   const signed = { owner: from, validBefore: BigInt(validBefore), batches, signature }
+  const fields = fieldsOf(deployment, order)
   const data =
     order.direction === 'deposits'
-      ? encodeFunctionData({ abi: vaultAbi, functionName: 'depositFor', args: [asDeposit(order), signed, tokenSignature] })
-      : encodeFunctionData({ abi: minterAbi, functionName: 'burnFor', args: [asBurn(deployment, order), signed] })
+      ? encodeFunctionData({
+          abi: [...vaultAbi, ...vaultModulesAbi],
+          functionName: isFull(order) ? 'depositOrder' : 'depositFor',
+          args: [fields, signed, tokenSignature],
+        })
+      : encodeFunctionData({
+          abi: [...minterAbi, ...minterModulesAbi],
+          functionName: isFull(order) ? 'burnOrder' : 'burnFor',
+          args: [fields, signed],
+        })
   return { data, spareGas: spareGasOf(refOfOrder(order), 1) }
 }

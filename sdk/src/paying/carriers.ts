@@ -3,10 +3,11 @@ import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toH
 import { simulateContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { minterAbi, sponsorAbi } from '../generated/abi.ts'
-import type { Deployment } from '../model/deployment.ts'
+import type { RouteIn } from '../model/network.ts'
 import { isInWindow, numberOf } from '../model/numbered.ts'
 import { refOfOrder } from '../model/order.ts'
 import { field } from '../model/payment.ts'
+import { isFull } from '../model/terms.ts'
 import type { Head } from '../reading/head.ts'
 import { feeOf, laneOf, type Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
@@ -16,7 +17,7 @@ import { type Authorization, callOf, namesOldBatches, typedOrder } from './autho
 import { packPayment } from './groups.ts'
 
 /** Where, when and from whom a call is made. */
-export type Setting = { deployment: Deployment; source: Ledger; status: Status; head: Head; payer: Address }
+export type Setting = { deployment: RouteIn; source: Ledger; status: Status; head: Head; payer: Address }
 
 /** The most that one order of the Sponsor's may use. With the next two, it keeps a call within a transaction's gas and size. */
 export const gasPerOrder = 600_000
@@ -67,16 +68,16 @@ const byBurnSigned: Carrier = {
   },
 }
 
-export async function carrierOf(deployment: Deployment, authorization: Authorization): Promise<Carrier> {
+export async function carrierOf(deployment: RouteIn, authorization: Authorization): Promise<Carrier> {
   return (await isCompact(deployment, authorization)) ? byBurnSigned : bySponsor
 }
 
 /** Whether an order fits `burnSigned`, which takes only a key's signature of a burn in its window. */
-async function isCompact(deployment: Deployment, authorization: Authorization): Promise<boolean> {
+async function isCompact(deployment: RouteIn, authorization: Authorization): Promise<boolean> {
   const { order, from, validBefore, signature } = authorization
   const ref = refOfOrder(order)
   const fits = isInWindow(ref) && numberOf(ref) < 2 ** 32 && validBefore < 2 ** 40 && !namesOldBatches(authorization)
-  const isPlain = order.direction === 'payouts' && fits && /^0x.{128}1[bc]$/i.test(signature)
+  const isPlain = order.direction === 'payouts' && fits && !isFull(order) && /^0x.{128}1[bc]$/i.test(signature)
   return isPlain && isByKey(from, typedOrder(deployment, authorization), signature)
 }
 

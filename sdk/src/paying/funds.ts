@@ -4,6 +4,7 @@ import { call } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { dollarAbi } from '../generated/abi.ts'
 import type { Share } from '../plumbing/allowance.ts'
+import { featureCalls, featuresOf } from '../reading/features.ts'
 import { type Head, readOnce } from '../reading/head.ts'
 import { ifReverted, kindOf, statusOf } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
@@ -21,15 +22,18 @@ export type Funds = {
 
 export function fundsOf(ledger: Ledger, owner: Address, head: Head): Promise<Funds> {
   return readOnce(head, `funds of ${owner}`, async () => {
-    const spender = ledger.side === 'ashgrove' ? (await statusOf(ledger, head)).contracts.endpoint : ledger.custodian
+    const { endpoint } = (await statusOf(ledger, head)).contracts
+    const spender = ledger.side === 'ashgrove' ? endpoint : ledger.custodian
     const token = { address: ledger.token, abi: dollarAbi } as const
-    const [balance, allowance, eip3009, name, separator] = await readMany(ledger, head.hash, [
+    const [balance, allowance, eip3009, name, separator, ...features] = await readMany(ledger, head.hash, [
       { ...token, functionName: 'balanceOf', args: [owner] },
       { ...token, functionName: 'allowance', args: [owner, spender] },
       { ...token, functionName: 'authorizationState', args: [owner, zeroHash] },
       { ...token, functionName: 'name' },
       { ...token, functionName: 'DOMAIN_SEPARATOR' },
+      ...featureCalls(endpoint),
     ])
+    await featuresOf(ledger, head, features) // That spares it a request.
     if (balance.error) throw balance.error
     if (allowance.error) throw allowance.error
     // Tokens expose their version in different ways, but all expose the domain separator.

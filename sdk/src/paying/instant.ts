@@ -125,7 +125,7 @@ async function ask(
   refs: Hash[],
 ): Promise<Schemas['InstantPayments']> {
   if (!api.hasReplicas) {
-    const advice = 'Give the client a transport for brindle or an `api`, or use a numbered reference.'
+    const advice = `Give the client a transport for ${source.route.name} or an \`api\`, or use a numbered reference.`
     throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
   }
   return sharedApi.payments(sender, refs, source.unlessAborted).catch((error) => {

@@ -1,6 +1,6 @@
 // What every way of sending one sender's orders shares.
 import type { Address, Hex } from 'viem'
-import type { Trestle } from '../client.ts'
+import type { Payer, Trestle } from '../client.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
 import { totalOf } from '../model/order.ts'
 import type { Share } from '../plumbing/allowance.ts'
@@ -8,12 +8,14 @@ import type { Abortable } from '../plumbing/poll.ts'
 import { type Head, readHead } from '../reading/head.ts'
 import { feeOf, statusOf } from '../reading/ledger.ts'
 import { addressOf, type Signer } from '../transactions/account.ts'
-import type { Job } from '../transactions/job.ts'
+import type { Attempts, Job } from '../transactions/job.ts'
 import { transact } from '../transactions/transact.ts'
-import { inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.ts'
+import { allowanceOf, inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.ts'
 import { admit } from './admit.ts'
+import { holdingTexts, outlastEarlierRun, refuseIfPaidElsewhere } from './elsewhere.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
 import { resultOf } from './instant.ts'
+import { admitOnward } from './onward.ts'
 import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
 
@@ -38,8 +40,10 @@ export async function sendOnce(
     check: (head) => lookup.check(head),
     async next(head) {
       const status = await statusOf(source, head)
+      if (!options.isSponsored) await refuseIfPaidElsewhere(trestle, lookup, head)
       if (admittedIn !== status.epoch) {
         await admit(trestle, lookup, head, options.isSponsored)
+        if (!options.isSponsored) await admitOnward(trestle, lookup, head)
         admittedIn = status.epoch
         if (!(await admitOwnAddress(trestle, lookup, account, head))) {
           if (!(await provesKey(source, account, from))) await admitContract(trestle, lookup, false)
@@ -52,7 +56,8 @@ export async function sendOnce(
       return first ?? { ...call, to: endpoint, value: feeOf(status, orders) }
     },
   }
-  const attempts = await withPayer(source, addressOf(account), async (payer) => {
+  const sendAs = async (payer: Payer): Promise<Attempts> => {
+    if (!options.isSponsored) await outlastEarlierRun(trestle, lookup, account, payer, options)
     const head = await readHead(trestle, source, options)
     // A call that has waited for no other goes on with what it has read.
     const start = () => (payer.isShared ? undefined : head)
@@ -62,8 +67,9 @@ export async function sendOnce(
     }
     if (options.isSponsored || !(await needsAllowance(source, from, head, isBatch))) return run()
     const read = async () => (await fundsOf(source, from, start() ?? (await readHead(trestle, source, options)))).allowance
-    return unconfirmedIfAborted(payer.allowance.spend({ ...options, amount: totalOf(orders), read }, run), options)
-  })
+    return unconfirmedIfAborted(allowanceOf(payer, source).spend({ ...options, amount: totalOf(orders), read }, run), options)
+  }
+  const attempts = await holdingTexts(trestle, lookup, () => withPayer(source, addressOf(account), sendAs))
   const sent = await resultOf(trestle, lookup, options, attempts)
   remember(trestle.seen, sent.minBlock)
   return sent

@@ -2,7 +2,7 @@
 // A sender may thus pay its own address only if it is a key, or a contract on both ledgers.
 import { type Address, isAddressEqual, type TypedDataDefinition } from 'viem'
 import { getTransactionCount } from 'viem/actions'
-import { destinationOf, type Ledger, type Trestle } from '../client.ts'
+import { destinationOf, type Ledger, onRoute, type Trestle } from '../client.ts'
 import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Head, readHead, refuse } from '../reading/head.ts'
 import { checkChain, kindOf } from '../reading/ledger.ts'
@@ -49,7 +49,8 @@ export async function admitContract(trestle: Trestle, { source, from, orders }: 
   const unproven =
     `The account has not shown that a key controls ${from}. If it is a contract on ${source.name}, nobody may be able to spend ` +
     'what it gets on the other ledger. Name another recipient, or, for an EIP-7702 account, try again once its delegation shows.'
-  const destination = destinationOf(trestle, orders[0].direction)
+  const { direction, onward } = orders[0]
+  const destination = onward ? onRoute(trestle, onward).ledgers.payouts : destinationOf(trestle, direction)
   if (!destination) {
     throw new RefusedError(
       hasCode
@@ -58,7 +59,10 @@ export async function admitContract(trestle: Trestle, { source, from, orders }: 
       { code: 'own_address_unproven' },
     )
   }
-  const [, there] = await Promise.all([checkChain(destination), readHead(trestle, destination, {})])
+  const [, there] = await Promise.all([
+    checkChain(destination),
+    readHead(onRoute(trestle, destination.route.name), destination, {}),
+  ])
   if ((await kindOf(destination, from, there)) !== 'plain') return
   refuse(
     there,

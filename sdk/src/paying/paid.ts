@@ -8,6 +8,7 @@ import { CannotTellError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, referenceOf } from '../model/order.ts'
 import type { Payment } from '../model/payment.ts'
 import { referenceProblem, spell } from '../model/reference.ts'
+import { lastChainOf } from '../model/terms.ts'
 import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type Used } from '../model/used.ts'
 import { checkStanding } from '../reading/branch.ts'
 import { type Head, refuse } from '../reading/head.ts'
@@ -105,8 +106,12 @@ export class PaymentLookup implements Subject {
 
   async #find(use: Use, order: Order | undefined, head: Head): Promise<Finding> {
     const payments = await paymentsOf(this.source, use, head)
-    const isAsOrdered = ({ recipient, amount, lane }: Payment) =>
-      !use.twin && lane !== undefined && recipient === order?.to.toLowerCase() && amount === toUnits(order.amount)
+    const isAsOrdered = ({ recipient, amount, lane, lastChain }: Payment) =>
+      !use.twin &&
+      lane !== undefined &&
+      recipient === order?.to.toLowerCase() &&
+      amount === toUnits(order.amount) &&
+      lastChain === lastChainOf(this.source.route, order)
     return { use, payments, asOrdered: payments.filter(isAsOrdered) }
   }
 }
@@ -153,11 +158,21 @@ type Named = Pick<Use, 'reference' | 'twin'>
 const subjectOf = ({ reference, twin }: Named): string =>
   `The reference ${twin ? `${spell(twin)}, an unclean form of ${spell(reference)},` : spell(reference)}`
 
-export function tellPayment(use: Named, payment: Pick<Payment, 'tx' | 'lane' | 'recipient' | 'amount'>): Told {
-  const [{ tx, lane }, to, amount] = [payment, getAddress(payment.recipient), fromUnits(payment.amount)]
-  const how = lane === undefined ? ' as an instant payment' : ''
+export function tellPayment(
+  use: Named,
+  payment: Pick<Payment, 'tx' | 'lane' | 'recipient' | 'amount' | 'lastChain'>,
+  route?: string,
+): Told {
+  const [{ tx, lane, lastChain }, to, amount] = [payment, getAddress(payment.recipient), fromUnits(payment.amount)]
+  const how = [
+    lane === undefined && ' as an instant payment',
+    lastChain && ` on chain ${lastChain}`,
+    route && ` on the route ${route}`,
+  ]
+    .filter(Boolean)
+    .join('')
   return {
-    used: { reference: use.reference, state: 'paid', tx, to, amount },
+    used: { reference: use.reference, state: 'paid', tx, to, amount, ...(route && { route }) },
     sentence: `${subjectOf(use)} has already paid ${amount} to ${to}${how}, in transaction ${tx}.`,
   }
 }

@@ -2,6 +2,7 @@
 import { type Address, isAddressEqual } from 'viem'
 import type { Ledger, Trestle } from '../client.ts'
 import { CannotTellError, describe, RefusedError, TrestleError } from '../model/errors.ts'
+import { ledgerOf } from '../model/network.ts'
 import { deadEndsOn } from '../reading/dead-ends.ts'
 import type { Head } from '../reading/head.ts'
 import { inGroups } from '../reading/multicall.ts'
@@ -20,7 +21,7 @@ export async function findDeadEnds(trestle: Trestle, recipients: Address[], sour
 }
 
 async function byApi({ api, sharedApi }: Trestle, source: Ledger, recipients: Address[]): Promise<Address[]> {
-  const side = source.side === 'ashgrove' ? 'brindle' : 'ashgrove'
+  const side = ledgerOf(source.route, source.side === 'ashgrove' ? 'brindle' : 'ashgrove')
   const unknown = `It is not known whether the recipient is a bridge's contract on ${side}.`
   if (!api.hasReplicas) {
     throw new RefusedError(`${unknown} Give the client a transport for ${side} or an \`api\`.`, { code: 'invalid_config' })

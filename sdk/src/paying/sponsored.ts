@@ -4,6 +4,7 @@ import type { Ledger, Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { windowSize } from '../model/numbered.ts'
 import { referenceOf, windowNumberOf } from '../model/order.ts'
+import { featuresOf } from '../reading/features.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { feeOf, repairMarkOf, statusOf } from '../reading/ledger.ts'
 import { type Use, usesOf } from '../reading/uses.ts'
@@ -69,10 +70,14 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     const [trestle, source, status] = [this.#trestle, this.#source, await statusOf(this.#source, head)]
     const setting = { deployment: trestle.deployment, source, status, head, payer: addressOf(this.#account) }
     const senders = signedOf(this.#open).map(({ from }) => from)
-    const [issuance, repairMark] = await Promise.all([readIssuance(source, head, senders), repairMarkOf(source, head)])
+    const [features, issuance, repairMark] = await Promise.all([
+      featuresOf(source, head),
+      readIssuance(source, head, senders),
+      repairMarkOf(source, head),
+    ])
     await this.#sift(({ authorization }) => {
       refuseIfStale(authorization, status.contracts.endpoint, repairMark, head)
-      admitAtSource(source, status, authorization.order, head)
+      admitAtSource(source, { ...status, ...features }, authorization.order, head)
       admitBurn(issuance, authorization.from, head)
     })
     if (this.#open.length === 0) return undefined

@@ -51,6 +51,10 @@ export function readOnce<T>({ reads }: Head, key: string, read: () => Promise<T>
   return reads.get(key) as Promise<T>
 }
 
+/** Returns the same block for reads of another route's contracts. */
+export const headFor = (head: Head, route: string): Promise<Head> =>
+  readOnce(head, `route ${route}`, async () => ({ ...head, reads: new Map() }))
+
 /** Throws that something is not known, if the node is behind. */
 export function checkCurrent({ behind }: Head, what: string): void {
   if (behind) throw new CannotTellError(`${what} is not known, because ${behind}.`)

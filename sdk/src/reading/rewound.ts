@@ -1,10 +1,10 @@
 // Reads the deliveries that a repair has rewound. IInbox.sol and IDelivery.sol have the logs, and Wire.sol their layout.
-import { type Address, decodeFunctionData, getAbiItem, type Hash, type Hex, size } from 'viem'
+import { type Address, decodeFunctionData, getAbiItem, type Hash, type Hex, size, zeroAddress } from 'viem'
 import { getBlock, getLogs } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { inboxAbi, vaultAbi } from '../generated/abi.ts'
 import { endsOf } from '../model/deployment.ts'
-import { type Delivery, field, missingLog, paymentSize, type Rewound } from '../model/payment.ts'
+import { type Delivery, field, kinds, missingLog, paymentSize, type Rewound } from '../model/payment.ts'
 import { type Head, readOnce } from './head.ts'
 import type { Status } from './ledger.ts'
 
@@ -111,16 +111,20 @@ async function* deliveries(
   }
 }
 
-/** Unpacks some segments. At the Vault, an item names its recipient by a row of a table. */
-function entriesOf(segments: Hex, table: Hex | undefined, tx: Hash): Delivery[] {
-  const [entries, itemSize] = [[] as Delivery[], table ? releaseSize : paymentSize]
+/** Unpacks some segments. At the Vault, an item names its recipient by a row of a table, unless it is an onward burn. */
+export function entriesOf(segments: Hex, table: Hex | undefined, tx: Hash): Delivery[] {
+  const entries: Delivery[] = []
   for (let at = 0; at < size(segments); ) {
-    const [sender, count] = [field(segments, at + 1, addressSize), Number(field(segments, at + 26, 2))]
+    const [kind, count] = [Number(field(segments, at, 1)), Number(field(segments, at + 26, 2))]
+    const isOnward = kind === kinds.onwardBurn
+    const sender = isOnward || kind === kinds.fastDeposit ? zeroAddress : field(segments, at + 1, addressSize)
+    const rows = isOnward ? undefined : table
+    const itemSize = rows ? releaseSize : paymentSize + (isOnward ? addressSize : 0)
     at += segmentSize
     for (let i = 0; i < count; i++, at += itemSize) {
-      const recipient = table
-        ? field(table, addressSize * Number(field(segments, at, 2)), addressSize)
-        : field(segments, at, addressSize)
+      const recipient = rows
+        ? field(rows, addressSize * Number(field(segments, at, 2)), addressSize)
+        : field(segments, at + itemSize - paymentSize, addressSize)
       entries.push({ sender, recipient, amount: BigInt(field(segments, at + itemSize - 5, 5)), tx })
     }
   }

@@ -16,7 +16,16 @@ import type { Ledger } from '../client.ts'
 import { minterAbi, referencesAbi, vaultAbi } from '../generated/abi.ts'
 import { endsOf } from '../model/deployment.ts'
 import { isInWindow, isNumbered, isSameSeries, numberedRef, refPlus, windowSeries } from '../model/numbered.ts'
-import { field, type MinedLog, missingLog, type Payment, paymentSize, placeOf, type SeriesInBlock } from '../model/payment.ts'
+import {
+  field,
+  kinds,
+  type MinedLog,
+  missingLog,
+  type Payment,
+  paymentSize,
+  placeOf,
+  type SeriesInBlock,
+} from '../model/payment.ts'
 import { type Head, readOnce } from './head.ts'
 import { statusOf } from './ledger.ts'
 import { oldPaymentsIn } from './version1.ts'
@@ -112,12 +121,14 @@ export function queuedBy(ledger: Ledger, owner: Address, logs: Log<bigint, numbe
   const traces: Trace[] = []
   for (const { args, ...log } of parseEventLogs({ abi: [queued], logs, args: { sender: [owner, zeroAddress] } })) {
     const { sender, lane, head, items } = args
-    const count = Number(field(head, 26, 2))
+    const [kind, count] = [Number(field(head, 0, 1)), Number(field(head, 26, 2))]
+    if (kind === kinds.onwardDeposit) continue // Its note has no references.
+    const lastChain = kind === kinds.onwardBurn ? Number(field(head, 21, 5)) : undefined
     const note = field(items, count * paymentSize, size(items))
     if (note === '0x' || !endsOf(ledger).some((end) => isAddressEqual(end, log.address))) continue
     for (let i = 0; i < count; i++) {
       const trace = sender === zeroAddress ? signedNote(field(note, i * signedNoteSize, signedNoteSize), owner) : ownNote(note, i)
-      if (trace) traces.push({ ...trace, payment: { ...paymentAt(items, i, trace.ref, log), lane } })
+      if (trace) traces.push({ ...trace, payment: { ...paymentAt(items, i, trace.ref, log), lane, lastChain } })
     }
   }
   return traces

@@ -44,12 +44,20 @@ const refsPerSharedCall = 64
 /** How many blocks back a node is sure to have state. Most keep 128. */
 const keptStates = 64n
 
+function spellingsOf({ from, reference }: Question): Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>[] {
+  const twins = typeof reference === 'string' ? twinsOf(reference) : []
+  return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
+}
+
+/** Asks only the permanent contract, if the deployment names it, so a route that has moved since is no obstacle. */
+export async function areAllUnused(ledger: Ledger, questions: readonly Question[], head: Head): Promise<boolean> {
+  const records = await readRecords(ledger, questions.flatMap(spellingsOf), head, ledger.references)
+  return [...records.values()].every((record) => record?.state === 0)
+}
+
 /** Returns a use for each question, in order. */
 export async function usesOf(ledger: Ledger, questions: readonly Question[], head: Head): Promise<Use[]> {
-  const spelled = questions.map(({ from, reference }) => {
-    const twins = typeof reference === 'string' ? twinsOf(reference) : []
-    return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
-  })
+  const spelled = questions.map(spellingsOf)
   const records = await readRecords(ledger, spelled.flat(), head)
   // SECURITY: one hash in a call lets all of its texts through, and a text can be cancelled though an old batch has paid it.
   // So unless all of a sender's texts are unused, each is checked against the old batches, whatever the node says of it.
@@ -85,8 +93,9 @@ async function readRecords(
   ledger: Ledger,
   asked: readonly Pick<Use, 'from' | 'ref'>[],
   head: Head,
+  record?: Address,
 ): Promise<Map<string, Recorded | undefined>> {
-  const address = (await statusOf(ledger, head)).contracts.references
+  const address = record ?? (await statusOf(ledger, head)).contracts.references
   const bySender = new Map<Address, Set<Hash>>()
   for (const { from, ref } of asked) bySender.set(from, (bySender.get(from) ?? new Set<Hash>()).add(ref))
   const calls = [...bySender].flatMap(([from, all]) =>

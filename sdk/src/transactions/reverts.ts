@@ -1,13 +1,17 @@
 // Why a ledger rejects a call, in words.
 import { decodeErrorResult } from 'viem'
-import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from '../generated/abi.ts'
+import { dollarAbi, minterAbi, minterModulesAbi, referencesAbi, vaultAbi, vaultModulesAbi } from '../generated/abi.ts'
 import { describe, RefusedError } from '../model/errors.ts'
 import { revertData } from '../plumbing/torn.ts'
+
+const errors = [...vaultAbi, ...vaultModulesAbi, ...minterAbi, ...minterModulesAbi, ...referencesAbi, ...dollarAbi]
 
 /** The causes that can arise between a check and its transaction. */
 const causes: Record<string, string> = {
   BridgePaused: 'the bridge was paused',
   WindingDown: 'the bridge was winding down',
+  DepositsClosed: 'the route had been retired',
+  OnwardClosed: 'onward transfers had been closed',
   EnforcedPause: "the token's issuer had paused it",
   AccountBlacklisted: "the token's issuer had blocked an account",
   AuthorizationExpired: "the order's time had run out",
@@ -20,7 +24,7 @@ export function revertReason(error: unknown): string | undefined {
   const data = revertData(error)
   if (!data) return undefined
   try {
-    const { errorName, args = [] } = decodeErrorResult({ abi: [...vaultAbi, ...minterAbi, ...referencesAbi, ...dollarAbi], data })
+    const { errorName, args = [] } = decodeErrorResult({ abi: errors, data })
     return `${errorName}(${args.join(', ')})`
   } catch {
     return data

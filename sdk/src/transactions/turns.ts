@@ -16,7 +16,9 @@ export async function withPayer<T>(ledger: Ledger, account: Address, call: (paye
     isShared: false,
     turns: new Semaphore(maxInFlight),
     nonces: new Set(),
-    allowance: new Allowance(),
+    allowances: new Map(),
+    isClear: false,
+    clearing: new Semaphore(1),
   }
   ledger.payers.set(address, payer)
   if (++payer.calls > 1) payer.isShared = true
@@ -25,6 +27,13 @@ export async function withPayer<T>(ledger: Ledger, account: Address, call: (paye
   } finally {
     if (--payer.calls === 0) ledger.payers.delete(address)
   }
+}
+
+/** Each route has its own spender, and so its own allowance. */
+export function allowanceOf({ allowances }: Payer, { custodian }: Ledger): Allowance {
+  const allowance = allowances.get(custodian) ?? new Allowance()
+  allowances.set(custodian, allowance)
+  return allowance
 }
 
 export function inTurn<T>(payer: Payer, { signal }: Abortable, call: () => Promise<T>): Promise<T> {

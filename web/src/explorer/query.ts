@@ -5,9 +5,9 @@ import { api, type Live, useLive } from '../data.ts'
 
 /** The choices of status. Each stands for some of the API's stages. */
 export const statuses: Record<string, { label: string; filter: TransferFilter }> = {
-  moving: { label: 'On its way', filter: { stage: 'confirming,signing,ready,held,refunding' } },
+  moving: { label: 'On its way', filter: { stage: 'confirming,signing,ready,held,forwarding,refunding' } },
   late: { label: 'Late', filter: { late: true } },
-  delivered: { label: 'Delivered', filter: { stage: 'minted,released' } },
+  delivered: { label: 'Delivered', filter: { stage: 'minted,released,repaid,arrived' } },
   refunded: { label: 'Refunded', filter: { stage: 'refunded' } },
   owed: { label: 'Held for the payee', filter: { stage: 'owed' } },
   undone: { label: 'Undone or voided', filter: { stage: 'reorged,voided' } },

@@ -37,7 +37,8 @@ export function TransferTable({ transfers, ...options }: Options & { transfers: 
 }
 
 function Row({ transfer, account }: Options & { transfer: Transfer }): VNode {
-  const { kind, direction, amount, sender, recipient, source, paid_out: paidOut } = transfer
+  const { kind, amount, sender, recipient, source, fill } = transfer
+  const paidOut = fill?.received ?? transfer.paid_out
   const [[label, tone], seconds] = [labelOf(transfer), secondsTaken(transfer)]
   const party = (address?: Address): VNode | undefined =>
     address && (
@@ -56,7 +57,7 @@ function Row({ transfer, account }: Options & { transfer: Transfer }): VNode {
         {paidOut && paidOut !== amount && <small> of {dollars(amount ?? '0')}</small>}
       </th>
       <td class="way">
-        <Route direction={direction} />
+        <Route transfer={transfer} />
       </td>
       <td class="sender">{party(sender)}</td>
       <td class="recipient">{party(recipient)}</td>

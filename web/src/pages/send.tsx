@@ -26,7 +26,11 @@ export function SendPage({ direction, site, resumed, amount, wallet, status }: P
     : `${verb} ${tokenNames[from]} on ${sourceName(direction)}, and ${share} ${tokenNames[to]} arrive on ${destinationName(direction)}.`
   return (
     <>
-      <Heading title={title}>{blurb}</Heading>
+      {site.network.routes.length > 1 && !status?.winding_down ? (
+        <Heading title={wording.deposits.title}>Move dollars between any two ledgers, one for one.</Heading>
+      ) : (
+        <Heading title={title}>{blurb}</Heading>
+      )}
       <div class="columns">
         <div class="card">
           <SendForm

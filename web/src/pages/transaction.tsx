@@ -1,14 +1,16 @@
-import { answer, getTransfers, isTransferOf, type Schemas, type Transfer } from '@trestle/sdk'
+import { ApiError, answer, createApi, getTransfers, isTransferOf, type Schemas, type Transfer } from '@trestle/sdk'
 import type { VNode } from 'preact'
+import { useContext } from 'preact/hooks'
 import type { Hash } from 'viem'
-import { api, useLive } from '../data.ts'
+import { api, type Site, useLive } from '../data.ts'
 import { useRestart } from '../explorer/pager.tsx'
-import { markOf, searchLink } from '../links.ts'
+import { markOf, onLedger, searchLink } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
 import { loadAttempts } from '../send/drafts.ts'
 import { Batch } from '../transfer/batch.tsx'
 import { Details, SendAgain } from '../transfer/details.tsx'
 import { Lookup, NoTransfer, noneUpTo, Unknown } from '../transfer/lookup.tsx'
+import { Visit } from '../visit.ts'
 
 type Props = {
   hash: Hash
@@ -19,6 +21,17 @@ type Props = {
   view: 'tx' | 'paid' | 'batch'
   /** Its `transfer` names the one to show, and its `cursor`s the page of a batch. */
   query: URLSearchParams
+}
+
+/** Goes to the page of the route that has a transaction, if that is another. The API's root searches all of them. */
+async function followToItsRoute({ name, network, api: urls }: Site, hash: Hash): Promise<void> {
+  if (network.routes.length === 1) return
+  const root = createApi(urls.map((url) => url.replace(/\/routes\/[^/]+$/, '')))
+  const found = await answer(root.GET('/v1/transactions/{hash}', { params: { path: { hash }, query: { limit: 1 } } })).catch(
+    () => {},
+  )
+  const route = network.routes.find((each) => each.name === found?.transfers[0]?.route)?.name
+  if (route && route !== name) location.replace(onLedger(route, location.hash))
 }
 
 export function TransactionPage({ hash, view, query }: Props): VNode {
@@ -33,7 +46,12 @@ export function TransactionPage({ hash, view, query }: Props): VNode {
     const ours = (await getTransfers({ api }, { tx: hash })).transfers.find(isOurs)
     return ours ? { transfers: [ours], as_of: ours.asOf } : page
   }
-  const live = useLive(() => load().catch(noneUpTo), {
+  const { site } = useContext(Visit)
+  async function lookElsewhere(error: unknown): Promise<never> {
+    if (site && error instanceof ApiError && error.status === 404) await followToItsRoute(site, hash)
+    throw error
+  }
+  const live = useLive(() => load().catch(lookElsewhere).catch(noneUpTo), {
     key: JSON.stringify([params, mark]),
     everyMs: 1000,
     isSettled: (page) => 'none' in page && !!page.ran?.final,

@@ -3,9 +3,9 @@ import { type Direction, describe, quote, RefusedError, type Schemas, shareOf, t
 import { type Hex, parseAbi } from 'viem'
 import { readContract } from 'viem/actions'
 import { api, type Site } from '../data.ts'
-import { destinationName, dollars, routes, sourceName, tokenNames } from '../format.ts'
+import { dollars, labelOfLedger, lastNameOf, routes, sourceName, tokenNames } from '../format.ts'
 import { type Connection, nodeOf } from '../wallet.ts'
-import { type Attempt, isSameAddress, isSameBridge, loadAttempts, shareReferences } from './drafts.ts'
+import { type Attempt, isSameAddress, isSameBridge, loadAttempts, otherRouteOf, shareReferences } from './drafts.ts'
 import { quoteProblems } from './problems.ts'
 import { type Found, lookUpAttempt } from './settle.ts'
 
@@ -20,7 +20,7 @@ export async function checkQuote(site: Site, order: Attempt['order'], shownRatio
       code: error.code,
     })
   })
-  const objection = data.paused ? 'The bridge is paused.' : Object.values(quoteProblems({ data }, direction)).find(Boolean)
+  const objection = data.paused ? 'The bridge is paused.' : Object.values(quoteProblems({ data }, order)).find(Boolean)
   const code = data.paused ? 'paused' : data.recipient_refused ? 'recipient_blocked' : 'would_expire'
   if (objection) throw Object.assign(new RefusedError(`Nothing was sent. ${objection}`, { code }), { asOf: data.as_of })
   const arrives = direction === 'payouts' ? shareOf(amount, data.ratio) : amount
@@ -36,6 +36,11 @@ export function checkOwner(attempt: Attempt): void {
     (each) => each.order.direction === direction && each.order.reference === reference && !shareReferences(each, attempt),
   )
   if (!other) return
+  const route = otherRouteOf(other)
+  if (route)
+    throw new RefusedError(
+      `This reference was sent on the route of ${labelOfLedger(route)}. Look for it there, or it could be paid twice.`,
+    )
   throw new RefusedError(
     isSameBridge(other, attempt)
       ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
@@ -58,12 +63,12 @@ export const codeOf = ({ provider, address }: Connection): Promise<Hex> =>
   provider.request({ method: 'eth_getCode', params: [address, 'latest'] })
 
 /** No key controls a contract's address, so on the other ledger it may be nobody's. EIP-7702 code leaves the key in control. */
-export async function checkOwnAddress(connection: Connection, { to, direction }: Attempt['order']): Promise<void> {
-  if (!isSameAddress(to, connection.address)) return
+export async function checkOwnAddress(connection: Connection, order: Attempt['order']): Promise<void> {
+  if (!isSameAddress(order.to, connection.address)) return
   const code = await codeOf(connection)
   if (code === '0x' || code.startsWith('0xef0100')) return
   throw new RefusedError(
-    `Your account is a contract, which may not exist on ${destinationName(direction)}. Enter a recipient that you control there, other than this address.`,
+    `Your account is a contract, which may not exist on ${lastNameOf(order)}. Enter a recipient that you control there, other than this address.`,
   )
 }
 

@@ -62,12 +62,14 @@ export function Field({ label, hint, ...entry }: Entry & { label: string; hint: 
   )
 }
 
-export function GasSwitch({ isOn, isLocked, set }: { isOn: boolean; isLocked: boolean; set(isOn: boolean): void }): VNode {
+type SwitchProps = { title: string; hint: string; isOn: boolean; isLocked: boolean; set(isOn: boolean): void }
+
+export function Switch({ title, hint, isOn, isLocked, set }: SwitchProps): VNode {
   return (
     <label class="switch">
       <span>
-        <strong>Send without gas</strong>
-        <small>You only sign, and a sponsor pays.</small>
+        <strong>{title}</strong>
+        <small>{hint}</small>
       </span>
       <input type="checkbox" checked={isOn} disabled={isLocked} onChange={({ currentTarget }) => set(currentTarget.checked)} />
     </label>

@@ -1,7 +1,7 @@
 // Every attempt at a payment is stored before the wallet is prompted, and stays open until its transfer is final. After a reload, a
 // crash or a reorg the form reuses its reference (the idempotency key), so a retry finds the earlier payment. Each attempt has a
 // key of its own, so that no tab overwrites or removes what another has stored.
-import { type Deployment, type Direction, endsOf, type Order, toUnits } from '@trestle/sdk'
+import { type Direction, endsOf, type Order, type RouteIn, toUnits } from '@trestle/sdk'
 import type { Address, Hash } from 'viem'
 import { recall } from '../storage.ts'
 
@@ -11,6 +11,8 @@ export type Attempt = {
   /** A reference pays once only for one sender and one bridge. */
   sender: Address
   bridge: Address
+  /** If it is absent, the route is the first. */
+  route?: string
   startedAt: number
   /** The transaction that was seen to carry it. */
   tx?: Hash
@@ -42,20 +44,29 @@ export const dropAttempt = ({ id }: Attempt) => localStorage.removeItem(prefix +
 
 export const isSameAddress = (a: string, b: string) => a.toLowerCase() === b.toLowerCase()
 
-/** Whether two orders pay the same amount to the same account, whatever their references. */
+/** Whether two orders pay the same amount to the same account, whatever their references and speeds. */
 export const areAlike = (a: Order, b: Order) =>
-  a.direction === b.direction && isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
+  a.direction === b.direction && a.onward === b.onward && isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
 
 /** The ends of this site's bridge, past and present, which share their references. They never change once they are read. */
 let ownEnds: Address[] = []
+/** The network's other routes. Two chains may have an end at one address, so an attempt's route decides before its end does. */
+let [firstRoute, otherRoutes] = ['', [] as string[]]
 
-export function learnEnds({ ashgrove, brindle }: Deployment): void {
+export function learnEnds({ name, ashgrove, brindle, network: { routes } }: RouteIn): void {
   ownEnds = [ashgrove, brindle].flatMap((end) => endsOf(end).concat(end.version1_bridge ?? []))
+  firstRoute = routes[0]?.name ?? name
+  otherRoutes = routes.map((each) => each.name).filter((each) => each !== name)
 }
 
-export const isOwnBridge = ({ bridge }: Attempt): boolean => ownEnds.some((end) => isSameAddress(end, bridge))
+/** Returns the route of an attempt, if that is another of the site's. */
+export const otherRouteOf = ({ route = firstRoute }: Attempt): string | undefined =>
+  otherRoutes.includes(route) ? route : undefined
+
+export const isOwnBridge = (attempt: Attempt): boolean =>
+  !otherRouteOf(attempt) && ownEnds.some((end) => isSameAddress(end, attempt.bridge))
 export const isSameBridge = (a: Attempt, b: Attempt): boolean =>
-  isSameAddress(a.bridge, b.bridge) || (isOwnBridge(a) && isOwnBridge(b))
+  (isSameAddress(a.bridge, b.bridge) && otherRouteOf(a) === otherRouteOf(b)) || (isOwnBridge(a) && isOwnBridge(b))
 
 /** Whether a reference of one attempt is the same idempotency key in the other. */
 export const shareReferences = (a: Attempt, b: Attempt) => isSameAddress(a.sender, b.sender) && isSameBridge(a, b)
@@ -83,7 +94,7 @@ export function isUndecided(attempt: Attempt): boolean {
 export function draftOf(direction: Direction, id: string, linked: string): Attempt | undefined {
   if (linked && !id) return undefined
   const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided)
-  return drafts.find(({ order }) => order.direction === direction)
+  return drafts.find((draft) => draft.order.direction === direction && !otherRouteOf(draft))
 }
 
 /** Returns an earlier payment under another reference, which a new attempt may be meant to repeat. */

@@ -1,14 +1,14 @@
-import type { Direction } from '@trestle/sdk'
+import { type Direction, defaultFillFeeBps } from '@trestle/sdk'
 import type { VNode } from 'preact'
 import { useEffect, useRef, useState } from 'preact/hooks'
 import type { Site } from '../data.ts'
-import { destinationName, dollars, routes, shorten, sourceName } from '../format.ts'
+import { dollars, lastNameOf, routes, shorten, sourceName } from '../format.ts'
 import { Notice } from '../parts/states.tsx'
 import { StopWaiting } from '../parts/stop.tsx'
 import { unlessStopped, useTask } from '../task.ts'
 import { switchLedger, type Wallet } from '../wallet.ts'
 import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
-import { type Entry, Field, GasSwitch, Submit } from './controls.tsx'
+import { type Entry, Field, Submit, Switch } from './controls.tsx'
 import { type Attempt, newReference, newSinceOf, updatePayment } from './drafts.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
@@ -37,7 +37,7 @@ type Props = {
 
 export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
   const texts = useTexts(direction, resumed, amount)
-  const { draft, fields, fresh } = texts
+  const { draft, fields, fresh, way = {} } = texts
   const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
   const [isChecked, setChecked] = useState(false)
   const [wantsSponsor, setWantsSponsor] = useState(true)
@@ -47,12 +47,12 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   const [{ connection }, source] = [wallet, site[routes[direction].from]]
   const sender = useSender(site, direction, connection)
   const funds = useFunds(site, direction, sender)
-  const canBeSponsored = useSponsorship(site, direction) && !funds.data?.hasCode
+  const canBeSponsored = useSponsorship(site, direction) && !way.onward && !funds.data?.hasCode
   const isSponsored = canBeSponsored && wantsSponsor
   const { order, terms, ratio, arrives, mistakes, objections } = useOrder(
     site,
     direction,
-    fields,
+    { ...fields, ...way },
     connection?.address,
     funds.data?.amount,
   )
@@ -78,6 +78,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
       order: { ...order, newSince: order.reference === fresh.reference ? fresh.newSince : newSinceOf(order) },
       sender: sender.address,
       bridge: source.bridge,
+      route: site.name,
       startedAt,
       validBefore: startedAt / 1000,
     }
@@ -133,7 +134,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     isLocked: task.busy !== undefined,
     set: (value) => edit(name, value),
   })
-  const verb = direction === 'deposits' ? 'Send' : 'Redeem'
+  const verb = direction === 'deposits' || way.onward ? 'Send' : 'Redeem'
   const exchange = (): string => dollars(order.amount) + (ratio && arrives ? ` for ${dollars(arrives)}` : '')
   const action = stop ?? `${verb} ${problemOf('amount') ? '' : exchange()}`
 
@@ -141,15 +142,32 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     <form class="send" ref={element} onSubmit={submit} noValidate>
       <UnseenPayments />
       <Resumed draft={draft} reference={order.reference} verb={verb} />
-      <Legs direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} onSwap={texts.swap} />
+      <Legs site={site} direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} texts={texts} />
       <Field
         {...entry('to')}
-        label={`Recipient on ${destinationName(direction)}`}
+        label={`Recipient on ${lastNameOf(order)}`}
         hint="Empty for yourself"
         placeholder={connection ? `${shorten(connection.address)} (you)` : '0x…'}
       />
       <Field {...entry('reference')} label="Reference" hint="To find it later" />
-      {canBeSponsored && <GasSwitch isOn={wantsSponsor} isLocked={!!task.busy} set={setWantsSponsor} />}
+      {direction === 'deposits' && site.brindle.fills && (
+        <Switch
+          title="Fast"
+          hint={`A filler may pay in seconds, and keeps ${defaultFillFeeBps / 100}%.`}
+          isOn={!!way.fast}
+          isLocked={!!task.busy}
+          set={texts.setFast}
+        />
+      )}
+      {canBeSponsored && (
+        <Switch
+          title="Send without gas"
+          hint="You only sign, and a sponsor pays."
+          isOn={wantsSponsor}
+          isLocked={!!task.busy}
+          set={setWantsSponsor}
+        />
+      )}
       <Terms
         terms={terms}
         direction={direction}

@@ -18,7 +18,12 @@ export function useSender(site: Site, direction: Direction, connection?: Connect
     if (connection?.chainId !== site[source].chain_id) return undefined
     return {
       ...connection,
-      trestle: createTrestle({ deployment: site, api: site.api, [source]: custom(connection.provider, { retryCount: 0 }) }),
+      trestle: createTrestle({
+        network: site.network,
+        route: site.name,
+        api: site.api,
+        [source]: custom(connection.provider, { retryCount: 0 }),
+      }),
     }
   }, [connection?.provider, connection?.address, connection?.chainId])
 }

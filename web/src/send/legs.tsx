@@ -1,30 +1,44 @@
 import { type Amount, answer, type Direction, toUnits } from '@trestle/sdk'
 import type { VNode } from 'preact'
-import { api, type Live, useLive } from '../data.ts'
-import { dollars, routes, tokenNames } from '../format.ts'
+import { api, type Live, type Site, useLive } from '../data.ts'
+import { dollars, labelOfLedger, routes, tokenNames } from '../format.ts'
 import { AddToken } from '../parts/add-token.tsx'
 import { Chain } from '../parts/chain.tsx'
 import { Icon } from '../parts/icon.tsx'
 import { writeAmount } from './amount.ts'
 import { type Entry, Input, Problem } from './controls.tsx'
 import type { Funds } from './funds.ts'
-import { swapLink } from './texts.ts'
+import { swapLink, type Texts } from './texts.ts'
 
-type Props = { direction: Direction; entry: Entry; funds: Live<Funds>; arrives?: Amount; onSwap(): void }
+type Props = { site: Site; direction: Direction; entry: Entry; funds: Live<Funds>; arrives?: Amount; texts: Texts }
 
 /** What leaves one ledger and what arrives on the other, with the link that swaps the two. */
-export function Legs({ direction, entry, funds, arrives, onSwap }: Props): VNode {
+export function Legs({ site, direction, entry, funds, arrives, texts }: Props): VNode {
   const { from, to } = routes[direction]
+  const [names, onward] = [{ ashgrove: site.network.home, brindle: site.name }, texts.way?.onward]
+  const [source, last] = [names[from], onward ?? names[to]]
+  const hasChoice = site.network.routes.length > 1
+  const choice = { site, isLocked: entry.isLocked }
+  const choose = (first: string, second: string): void => texts.choose(site, first, second)
   function swap(event: MouseEvent): void {
     event.preventDefault()
-    if (!entry.isLocked) onSwap()
+    if (entry.isLocked) return
+    if (onward) choose(last, source)
+    else texts.swap()
   }
   return (
     <div class="legs">
       <div class="leg from">
         <div class="label">
-          <label for="amount">
-            <span class="spoken">Amount </span>From <Chain ledger={from} />
+          {hasChoice ? (
+            <LedgerChoice {...choice} label="From" value={source} set={(name) => choose(name, name === last ? source : last)} />
+          ) : (
+            <span>
+              From <Chain ledger={from} />
+            </span>
+          )}
+          <label for="amount" class="spoken">
+            Amount from {labelOfLedger(source)}
           </label>
           <small>{tokenNames[from]}</small>
         </div>
@@ -52,15 +66,36 @@ export function Legs({ direction, entry, funds, arrives, onSwap }: Props): VNode
       </a>
       <div class="leg to">
         <div class="label">
-          <span>
-            To <Chain ledger={to} />
-          </span>
-          <small>{tokenNames[to]}</small>
+          {hasChoice ? (
+            <LedgerChoice {...choice} label="To" value={last} set={(name) => choose(name === source ? last : source, name)} />
+          ) : (
+            <span>
+              To <Chain ledger={to} />
+            </span>
+          )}
+          {!onward && <small>{tokenNames[to]}</small>}
         </div>
         <p class={arrives ? 'figure' : 'figure unknown'}>{arrives ? dollars(arrives) : entry.value ? '$…' : '$0.00'}</p>
-        <div class="aside">{!entry.isLocked && <AddToken ledger={to} />}</div>
+        <div class="aside">{!entry.isLocked && !onward && <AddToken ledger={to} />}</div>
       </div>
     </div>
+  )
+}
+
+type ChoiceProps = { site: Site; label: string; value: string; isLocked: boolean; set(name: string): void }
+
+function LedgerChoice({ site: { network }, label, value, isLocked, set }: ChoiceProps): VNode {
+  return (
+    <span class="choice">
+      <label for={`ledger-${label}`}>{label}</label>
+      <select id={`ledger-${label}`} value={value} disabled={isLocked} onChange={({ currentTarget }) => set(currentTarget.value)}>
+        {[network.home, ...network.routes.map(({ name }) => name)].map((name) => (
+          <option key={name} value={name}>
+            {labelOfLedger(name)}
+          </option>
+        ))}
+      </select>
+    </span>
   )
 }
 

@@ -1,9 +1,9 @@
 import { type Site, useLive } from '../data.ts'
-import { dollars, shorten } from '../format.ts'
+import { dollars, labelOfLedger, shorten } from '../format.ts'
 import { resumeLink, txLink } from '../links.ts'
 import { Notice, UpTo } from '../parts/states.tsx'
 import { labelOf } from '../story.ts'
-import { type Attempt, closePayment, loadOpen, loadUnseen } from './drafts.ts'
+import { type Attempt, closePayment, loadOpen, loadUnseen, otherRouteOf } from './drafts.ts'
 import { type Outcome, settle } from './settle.ts'
 
 type Props = { site: Site; onChange(): void }
@@ -36,6 +36,7 @@ export function OpenPayments(props: Props) {
 
 function Row({ site, attempt, onChange }: Props & { attempt: Attempt }) {
   const { id, order, sender } = attempt
+  const route = otherRouteOf(attempt)
   const { data, error } = useLive(() => settle(site, attempt).finally(onChange), { key: id, everyMs: 3000 })
   const outcome = (error === undefined && data) || ({ kind: 'unknown' } as const)
 
@@ -50,7 +51,7 @@ function Row({ site, attempt, onChange }: Props & { attempt: Attempt }) {
       <p>
         {dollars(order.amount)} from {shorten(sender)} to {shorten(order.to)}, reference {order.reference}
       </p>
-      <State outcome={outcome} />
+      {route ? <span>Started on the route of {labelOfLedger(route)}</span> : <State outcome={outcome} />}
       <a href={resumeLink(attempt)}>Resume</a>
       <button type="button" onClick={forget}>
         Forget

@@ -1,15 +1,16 @@
 // The order that the form's texts stand for, with its quote and its problems.
-import { type Amount, type Direction, quote, type Schemas, shareOf } from '@trestle/sdk'
+import { type Amount, type Direction, type Quote, quote, type Schemas, shareOf } from '@trestle/sdk'
 import { type Address, isAddress } from 'viem'
 import { api, type Live, type Site, useLive } from '../data.ts'
 import { readAmount } from './amount.ts'
 import { type Attempt, areAlike, loadAttempts } from './drafts.ts'
 import { balanceProblem, type Fields, quoteProblems, typingProblems } from './problems.ts'
+import type { Way } from './texts.ts'
 
 export type Reading = {
   /** It is complete only while there is an account and no mistake. */
   order: Attempt['order']
-  terms: Live<Schemas['Quote']>
+  terms: Live<Quote>
   ratio?: Schemas['Ratio']
   arrives?: Amount
   /** These may be texts that are only half typed. */
@@ -18,16 +19,24 @@ export type Reading = {
   objections: Partial<Fields>
 }
 
-export function useOrder(site: Site, direction: Direction, fields: Fields, account?: Address, held?: Amount): Reading {
+export function useOrder(site: Site, direction: Direction, fields: Fields & Way, account?: Address, held?: Amount): Reading {
   const { amount } = readAmount(fields.amount)
-  const order = { direction, amount: amount ?? '', to: (fields.to.trim() || account) as Address, reference: fields.reference }
-  const asked = { direction, amount: amount ?? '1', to: isAddress(order.to) ? order.to : undefined }
+  const { fast, onward } = fields
+  const order = {
+    direction,
+    fast,
+    onward,
+    amount: amount ?? '',
+    to: (fields.to.trim() || account) as Address,
+    reference: fields.reference,
+  }
+  const asked = { direction, fast, onward, amount: amount ?? '1', to: isAddress(order.to) ? order.to : undefined }
   const terms = useLive(() => quote({ api, deployment: site }, asked), {
     key: JSON.stringify(asked),
     everyMs: 5000,
     delayMs: 200,
   })
-  const [ratio, quoted] = [direction === 'payouts' ? terms.data?.ratio : undefined, quoteProblems(terms, direction)]
+  const [ratio, quoted] = [direction === 'payouts' ? terms.data?.ratio : undefined, quoteProblems(terms, order)]
 
   // An earlier attempt may be what has spent the balance, and sending it again is how the visitor finds that out.
   const isRetry = (): boolean =>
@@ -38,7 +47,7 @@ export function useOrder(site: Site, direction: Direction, fields: Fields, accou
     order,
     terms,
     ratio,
-    arrives: amount && terms.data && shareOf(amount, ratio),
+    arrives: amount && terms.data && (terms.data.fast?.received ?? shareOf(amount, ratio)),
     mistakes: typingProblems(fields),
     objections,
   }

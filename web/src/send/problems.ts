@@ -1,8 +1,8 @@
 // What is wrong with the form that sends. It does no I/O.
-import { type Amount, ApiError, type Direction, RefusedError, type Schemas, toUnits } from '@trestle/sdk'
+import { type Amount, ApiError, type Order, objectionIn, type Quote, RefusedError, type Schemas, toUnits } from '@trestle/sdk'
 import { addressProblem } from '../address.ts'
 import type { Live } from '../data.ts'
-import { destinationName, dollars } from '../format.ts'
+import { dollars, lastNameOf } from '../format.ts'
 import { readAmount } from './amount.ts'
 
 export type Fields = { amount: string; to: string; reference: string }
@@ -24,12 +24,15 @@ function roomProblem(quote: Schemas['Quote']): string | undefined {
 }
 
 /** What a quote, or its refusal, says against the amount and the recipient that it was asked for. */
-export function quoteProblems({ data, error }: Live<Schemas['Quote']>, direction: Direction): Partial<Fields> {
+export function quoteProblems({ data, error }: Live<Quote>, order: Pick<Order, 'direction' | 'onward'>): Partial<Fields> {
   // The API refuses an amount that is out of range, and the SDK a recipient that is one of the bridge's contracts.
   if (error instanceof RefusedError) return { [error.cause instanceof ApiError ? 'amount' : 'to']: error.message }
+  const stop = data?.onward && objectionIn({ ...data.onward, recipient_refused: false })
   return {
-    amount: data && roomProblem(data),
-    to: data?.recipient_refused ? `${destinationName(direction)} will not pay this address.` : undefined,
+    amount: stop
+      ? `It could not go on to ${lastNameOf(order)}. ${stop}`
+      : data && roomProblem(data.onward?.fits === false ? data.onward : data),
+    to: (data?.onward ?? data)?.recipient_refused ? `${lastNameOf(order)} will not pay this address.` : undefined,
   }
 }
 

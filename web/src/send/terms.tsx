@@ -1,8 +1,17 @@
-import { type Direction, describe, RefusedError, type Schemas, shareOf } from '@trestle/sdk'
+import { type Direction, describe, type FastQuote, type Quote, RefusedError, shareOf } from '@trestle/sdk'
 import { formatEther } from 'viem'
 import type { Live } from '../data.ts'
-import { dollars, duration, percentOf } from '../format.ts'
+import { dollars, duration, ledgerNames, percentOf } from '../format.ts'
 import { Fact, Notice } from '../parts/states.tsx'
+
+function awaited({ finality_tag: tag, confirmations, signatures, fast, onward }: Quote): string {
+  const own = `${tag ? `A ${tag} block` : `${confirmations} blocks`} and ${signatures} signatures`
+  if (onward) return `${own}, then ${awaited(onward).toLowerCase()}`
+  return fast ? `A filler, or ${own.toLowerCase()}` : own
+}
+
+const recordOf = ({ lately_offered: offered, lately_filled: filled }: FastQuote): string =>
+  offered === 0 ? 'Fillers have had no deposit like this lately.' : `Fillers paid ${filled} of the last ${offered} like this.`
 
 /** A quote, as the form shows it. */
 export function Terms({
@@ -11,7 +20,7 @@ export function Terms({
   amount,
   isSponsored,
 }: {
-  terms: Live<Schemas['Quote']>
+  terms: Live<Quote>
   direction: Direction
   amount?: string
   isSponsored: boolean
@@ -19,19 +28,29 @@ export function Terms({
   const unknown = error === undefined ? '…' : 'Not known'
   const ratio = direction === 'payouts' ? data?.ratio : undefined
   const isMoving = error === undefined && !data?.as_of.behind && data?.health !== 'stalled' && data?.health !== 'paused'
-  const wait = isMoving && data?.wait_s !== undefined ? `About ${duration(data.wait_s)}` : 'Cannot be foreseen'
+  const legs = data?.onward ? [data, data.onward] : [data?.fast ?? data]
+  const seconds = legs.reduce((sum, leg) => sum + (leg?.wait_s ?? Number.NaN), 0)
+  const wait = isMoving && !Number.isNaN(seconds) ? `About ${duration(seconds)}` : 'Cannot be foreseen'
   const fee = data?.fee_wei === '0' ? 'None, besides gas' : `${formatEther(BigInt(data?.fee_wei ?? 0))} coin, and gas`
   return (
     <>
       <dl class="facts terms">
         <Fact label="Takes">{data ? wait : unknown}</Fact>
-        <Fact label="Waits for">
-          {data
-            ? `${data.finality_tag ? `A ${data.finality_tag} block` : `${data.confirmations} blocks`} and ${data.signatures} signatures`
-            : unknown}
-        </Fact>
-        <Fact label="Fee">{isSponsored ? 'Paid by the sponsor' : data ? fee : unknown}</Fact>
+        <Fact label="Waits for">{data ? awaited(data) : unknown}</Fact>
+        {data?.fast && amount && <Fact label="Filler's fee">{dollars(data.fast.fee)}</Fact>}
+        <Fact label={data?.fast ? "Bridge's fee" : 'Fee'}>{isSponsored ? 'Paid by the sponsor' : data ? fee : unknown}</Fact>
       </dl>
+      {data?.fast && amount && (
+        <Notice tone="busy">
+          {recordOf(data.fast)} If none pays this one, all {dollars(amount)} arrives
+          {data.wait_s === undefined ? ' at the usual time' : ` in about ${duration(data.wait_s)}`}.
+        </Notice>
+      )}
+      {data?.onward && (
+        <Notice tone="busy">
+          It goes through {ledgerNames.ashgrove}. If it cannot go on within an hour, your account gets the dollars there.
+        </Notice>
+      )}
       {ratio && amount && (
         <Notice tone="warn">
           You hand in {dollars(amount)}, and <strong>the recipient gets {dollars(shareOf(amount, ratio))}</strong>, because the

@@ -15,7 +15,14 @@ import { labelOf } from '../story.ts'
 type Props = { hash: Hash; first: Transfer; page: Schemas['TransferPage']; cursors: string[] }
 
 export function Batch({ hash, first, page, cursors }: Props): VNode {
-  const tx = [first.source, first.destination, first.refund?.destination].find((each) => each?.hash === hash)
+  const tx = [
+    first.source,
+    first.destination,
+    first.refund?.destination,
+    first.fill?.tx,
+    first.onward?.forwarded,
+    first.onward?.returned,
+  ].find((each) => each?.hash === hash)
   const ledger = tx?.ledger ?? routes[first.direction].to
   const whole = useLive(() => getTransfers({ api }, { tx: hash }), {
     key: hash,
@@ -54,10 +61,14 @@ export function Batch({ hash, first, page, cursors }: Props): VNode {
 const totalOf = (transfers: Transfer[]): string =>
   dollars(fromUnits(transfers.reduce((total, { amount = '0' }) => total + toUnits(amount), 0n)))
 
-/** In a wind-down, a recipient gets less than was sent. */
+/** A recipient gets less than was sent if a filler paid, and in a wind-down. */
 function outcomeOf(transfers: Transfer[]): string {
-  const [sent, paid] = [totalOf(transfers), totalOf(transfers.map((each) => ({ ...each, amount: each.paid_out ?? each.amount })))]
-  return paid === sent ? sent : `${paid}, the wind-down's share of ${sent}`
+  const [sent, paid] = [
+    totalOf(transfers),
+    totalOf(transfers.map((each) => ({ ...each, amount: each.fill?.received ?? each.paid_out ?? each.amount }))),
+  ]
+  if (paid === sent) return sent
+  return transfers.some(({ fill }) => fill) ? `${paid}, of ${sent} that was sent` : `${paid}, the wind-down's share of ${sent}`
 }
 
 function Totals({ transfers }: { transfers: Transfer[] }): VNode {

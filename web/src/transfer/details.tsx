@@ -32,7 +32,7 @@ export function Details({ transfer: shown, asOf, repeat }: { transfer: Transfer;
     closeIfFinal(attempt, transfer, behind)
   }, [attempt?.id, transfer.final])
   const [timing, { connection }] = [timingOf(transfer), useContext(Visit)]
-  const isReceived = tone === 'good' && recipient && isSameAddress(recipient, connection?.address ?? '')
+  const isReceived = tone === 'good' && !transfer.onward && recipient && isSameAddress(recipient, connection?.address ?? '')
   useTitle(label)
   return (
     <>
@@ -48,7 +48,7 @@ export function Details({ transfer: shown, asOf, repeat }: { transfer: Transfer;
       )}
       <div class="heading receipt">
         <p>
-          {kind && kindNames[kind]} <Route direction={direction} />
+          {transfer.onward ? 'Transfer' : transfer.offer ? 'Fast deposit' : kind && kindNames[kind]} <Route transfer={transfer} />
         </p>
         <h1>
           {amount ? dollars(amount) : 'Transfer'} <Badge tone={tone}>{label}</Badge>

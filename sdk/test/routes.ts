@@ -1,0 +1,254 @@
+// Scenes on two routes with a filler, for which sdk_routes_test.go prepares a network.
+import assert from 'node:assert/strict'
+import { inspect } from 'node:util'
+import {
+  authorize,
+  balance,
+  burn,
+  cancel,
+  createTrestle,
+  creditOf,
+  deposit,
+  Gateway,
+  gatewayOrder,
+  getTransfer,
+  getTransfers,
+  lookUp,
+  onRoute,
+  pay,
+  quote,
+  send,
+  sendBatch,
+  submit,
+  submitBatch,
+  type Transfer,
+  type Trestle,
+  wait,
+} from '@trestle/sdk'
+import { type Address, custom, type Hash, toFunctionSelector } from 'viem'
+import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
+import type { Call } from './client.ts'
+import { control, find, network, play, transport, wallet } from './network.ts'
+
+const api = find('api-1').url
+const nodes = { ashgrove: transport('ashgrove'), brindle: transport('brindle'), cedar: transport('cedar') }
+const brindle = createTrestle({ network, api, nodes })
+const cedar = onRoute(brindle, 'Cedar')
+const stranger = () => privateKeyToAddress(generatePrivateKey())
+const held = async (on: Trestle, address: Address) => (await balance(on, { direction: 'payouts', address })).amount
+const conflict = { code: 'reference_conflict' }
+
+async function names() {
+  const served = await (await fetch(`${api}/v1/routes`)).json()
+  const fetched = createTrestle({ network: served, route: 'cedar', api, nodes })
+  assert.equal(fetched.deployment.brindle.chain_id, cedar.deployment.brindle.chain_id)
+  assert.throws(() => onRoute(brindle, 'elm'), /no route "elm". The routes are brindle, cedar/)
+  assert.throws(() => createTrestle({ network, nodes: { elm: nodes.cedar } }), /The ledgers are ashgrove, brindle, cedar/)
+  const { ashgrove, brindle: far } = fetched.deployment
+  const contracts = [ashgrove.forwarder, ashgrove.rows, ashgrove.modules?.[0], ashgrove.custodian, far.fills, far.token]
+  for (const to of contracts) {
+    const order = deposit({ to: to ?? assert.fail('the route lacks a contract'), amount: '1', reference: 'dead end' })
+    await assert.rejects(send(brindle, { account: wallet(2), order }), /a contract of the bridge/)
+  }
+  const fast = { direction: 'deposits', amount: '1', fast: true } as const
+  await assert.rejects(quote(cedar, { ...fast, fillFeeBps: 101 }), /up to 100/)
+  await assert.rejects(quote(cedar, { ...fast, lifetime: 3600 }), /26 hours/)
+  await assert.rejects(quote(cedar, { direction: 'payouts', amount: '1', onward: 'cedar' }), /on cedar already/)
+}
+
+/** The ends of earlier releases have no `parts`, so this asks for a function that the real ones lack. */
+async function oldEnds() {
+  const [real, selector] = [nodes.ashgrove({}), toFunctionSelector('parts()').slice(2)]
+  const request = (call: Call) => real.request(JSON.parse(JSON.stringify(call).replaceAll(selector, 'ffffffff')))
+  const old = createTrestle({ network, api, nodes: { ...nodes, ashgrove: custom({ request }) } })
+  const order = deposit({ to: stranger(), amount: '1', reference: 'on old ends', fast: true })
+  await assert.rejects(authorize(old, { account: wallet(2), order }), {
+    code: 'unsupported',
+    message: /do not have fast deposits/,
+  })
+  assert.notEqual((await authorize(old, { account: wallet(2), order: { ...order, fast: false } })).signature, '0x')
+}
+
+async function fastDeposits() {
+  const account = wallet(1)
+  const [to, byGo] = [account.address, process.env.FAST as Hash]
+  const again = deposit({ to, amount: '30', reference: 'fast from Go' })
+  for (const fast of [true, false]) assert.equal((await send(brindle, { account, order: { ...again, fast } })).tx, byGo)
+  await assert.rejects(send(brindle, { account, order: { ...again, amount: '29' } }), conflict)
+  const row = deposit({ to, amount: '31', reference: 'row from Go' })
+  assert.equal((await send(brindle, { account, order: row })).tx, process.env.ROW)
+
+  const order = deposit({ to: stranger(), amount: '100', reference: 'fast', fast: true })
+  const filled = await pay(cedar, { account, order, spendable: true })
+  assert.equal(creditOf(filled)?.amount, '99.95')
+  assert.equal(await held(cedar, order.to), '99.95')
+  const { fee, received, lately_filled, lately_offered } = (await quote(cedar, order)).fast ?? assert.fail('no fast quote')
+  assert.deepEqual([fee, received, lately_filled, lately_offered], ['0.05', '99.95', 1, 1])
+  assert.equal((await quote(cedar, { ...order, fillFeeBps: 4 })).fast?.lately_offered, 0)
+
+  // With one sender, reference and payment, an equal offer is an equal lot.
+  const termsOf = ({ offer, deadline = '', source }: Transfer) => [
+    offer?.fee_bps,
+    offer?.fill_by,
+    Date.parse(deadline) - Date.parse(source.time ?? ''),
+  ]
+  const [inGo] = (await getTransfers(brindle, { tx: byGo })).transfers
+  assert.deepEqual(termsOf(filled), termsOf(inGo as Transfer))
+
+  const orders = ['10', '20'].map((amount) =>
+    deposit({ to: order.to, amount, reference: `fast ${amount}`, fast: true, fillFeeBps: 100 }),
+  )
+  await assert.rejects(sendBatch(cedar, { account, orders: [...orders, row] }), /share one speed/)
+  const batch = await wait(cedar, { ...(await sendBatch(cedar, { account, orders })), of: { from: to, orders } })
+  assert.deepEqual(
+    batch.map((each) => [each.stage, creditOf(each)?.amount]),
+    [
+      ['repaid', '9.9'],
+      ['repaid', '19.8'],
+    ],
+  )
+  const { id = '', stage } = await pay(cedar, { account, order })
+  assert.match(id, /^cedar\/deposits\//)
+  assert.deepEqual([stage, (await getTransfer(brindle, { id })).fill?.outcome], ['repaid', 'repaid'])
+}
+
+async function oneTextOnOneRoute() {
+  const [account, to] = [wallet(2), stranger()]
+  const order = deposit({ to, amount: '5', reference: 'rent' })
+  const { source } = await pay(cedar, { account, order })
+  const used = [{ reference: 'rent', state: 'paid', tx: source.hash, to, amount: '5', route: 'cedar' }]
+  const homeOnly = createTrestle({ network, api, ashgrove: nodes.ashgrove })
+  await assert.rejects(send(homeOnly, { account, order }), { ...conflict, used })
+  await assert.rejects(authorize(brindle, { account, order }), conflict)
+  const asked = { direction: 'deposits', from: account.address, references: ['rent', 'moved'] } as const
+  await cancel(cedar, { account, direction: 'deposits', references: ['moved'] })
+  assert.deepEqual((await lookUp(brindle, asked)).states, ['paid', 'unused'])
+  const both = [
+    send(brindle, { account, order: { ...order, reference: 'moved' } }),
+    send(cedar, { account, order: { ...order, reference: 'beside it' } }),
+  ]
+  assert.deepEqual(
+    (await Promise.all(both)).map(({ repeat }) => repeat),
+    [false, false],
+  )
+}
+
+async function onwardTransfers() {
+  const [account, to] = [wallet(4), stranger()]
+  await pay(cedar, { account, order: deposit({ to: account.address, amount: '50', reference: 'funds' }) })
+  const order = burn({ to, amount: '7', reference: 'onward', onward: 'brindle' })
+  assert.ok((await quote(cedar, order)).onward?.fits)
+  const orders = ['1', '2'].map((amount) => ({ ...order, amount, reference: `onward ${amount}` }))
+  const sent = await sendBatch(cedar, { account, orders })
+  const arrived = await pay(cedar, { account, order })
+  assert.deepEqual([arrived.stage, arrived.to, creditOf(arrived)?.tx.ledger_name], ['arrived', 'brindle', 'brindle'])
+  await wait(cedar, { ...sent, of: { from: account.address, orders } })
+  assert.equal(await held(brindle, to), '10')
+  assert.equal((await getTransfer(brindle, { id: arrived.id ?? '' })).stage, 'arrived')
+  assert.equal((await send(cedar, { account, order })).tx, arrived.source.hash)
+  const plain = { ...order, onward: undefined }
+  await assert.rejects(send(cedar, { account, order: plain }), conflict)
+  await assert.rejects(send(brindle, { account, order: plain }), { ...conflict, message: /on the route cedar/ })
+
+  const dead = custom({ request: () => Promise.reject(new Error('down')) }, { retryCount: 0 })
+  const halfBlind = createTrestle({ network, route: 'cedar', api, nodes: { ...nodes, brindle: dead } })
+  const leaving = { ...plain, reference: 'while brindle is down' }
+  await assert.rejects(send(halfBlind, { account, order: leaving }), { code: 'cannot_tell', message: /thisRouteOnly/ })
+  await send(halfBlind, { account, order: { ...leaving, thisRouteOnly: true } })
+}
+
+async function signedOrders() {
+  const [customer, sponsor, feeTo] = [wallet(5), wallet(6), stranger()]
+  const of = (order: Parameters<typeof authorize>[1]['order']) => authorize(cedar, { account: customer, order })
+  const order = deposit({ to: customer.address, amount: '12', reference: 'with a fee', fast: true, fee: '0.25', feeTo })
+  await assert.rejects(send(cedar, { account: customer, order }), /Use authorize/)
+  const [outcome] = await submitBatch(cedar, { account: sponsor, authorizations: [await of(order)] })
+  const [paid] = await wait(cedar, { tx: outcome?.sent?.tx ?? assert.fail(outcome?.error), spendable: true })
+  assert.deepEqual([paid?.order_fee?.amount, paid?.offer?.fee], ['0.25', '0.006'])
+  assert.equal((await balance(cedar, { direction: 'deposits', address: feeTo })).amount, '0.25')
+
+  const terms = { onward: 'brindle', refundTo: stranger(), fee: '0.1', feeTo, submitter: sponsor.address }
+  const authorization = await of(burn({ to: stranger(), amount: '3', reference: 'signed onward', ...terms }))
+  await assert.rejects(submit(cedar, { account: wallet(3), authorization }), /NotSubmitter/)
+  const [arrived] = await wait(cedar, await submit(cedar, { account: sponsor, authorization }))
+  assert.deepEqual([arrived?.stage, arrived?.refund_to?.toLowerCase()], ['arrived', terms.refundTo.toLowerCase()])
+  assert.equal(await held(cedar, feeTo), '0.1')
+}
+
+async function throughTheGateway() {
+  const gateway = new Gateway({ urls: find('gateway-1').url, apiKey: process.env.API_KEY ?? '', route: 'cedar' })
+  const [recipient, account] = [stranger(), wallet(3)]
+  const order = gatewayOrder(
+    await authorize(brindle, { account, order: deposit({ to: recipient, amount: '20', reference: 'signed', fast: true }) }),
+  )
+  const created = [
+    await gateway.create({ idempotency_key: 'fast', recipient, amount: '10', speed: 'fast' }),
+    await gateway.create({ idempotency_key: 'signed', order }),
+  ]
+  const ended = await Promise.all(created.map(({ id }) => gateway.wait(id)))
+  assert.deepEqual(
+    ended.map(({ route, speed, status }) => [route, speed, status]),
+    [
+      ['cedar', 'fast', 'succeeded'],
+      ['brindle', 'fast', 'succeeded'],
+    ],
+  )
+}
+
+/** A run dies with its deposit in the mempool, and the next sends the same text on another route. */
+async function pendingOnAnotherRoute() {
+  const [account, order] = [wallet(2), deposit({ to: stranger(), amount: '6', reference: 'left pending' })]
+  const upToItsTransaction = (route: string) => {
+    const { promise, resolve } = withResolver()
+    const real = nodes.ashgrove({})
+    const request = (call: Call) => real.request(call).finally(() => call.method === 'eth_sendRawTransaction' && resolve())
+    return {
+      hasSent: promise,
+      client: createTrestle({ network, route, api, nodes: { ...nodes, ashgrove: custom({ request }) } }),
+    }
+  }
+  const [first, second, death] = [upToItsTransaction('cedar'), upToItsTransaction('brindle'), new AbortController()]
+  await control('/halt', true)
+  const dying = assert.rejects(send(first.client, { account, order, signal: death.signal }), { code: 'unconfirmed' })
+  await first.hasSent
+  await assert.rejects(send(onRoute(first.client), { account, order }), /Another call is sending .* on the route cedar/)
+  death.abort()
+  await dying
+  const retry = assert.rejects(send(second.client, { account, order }), /on the route cedar/)
+  await second.hasSent
+  await control('/halt', false)
+  await retry
+  const asked = { direction: 'deposits', from: account.address, references: ['left pending'], thisRouteOnly: true } as const
+  assert.deepEqual((await lookUp(brindle, asked)).states, ['unused'])
+}
+
+function withResolver(): { promise: Promise<void>; resolve(): void } {
+  let resolve = () => {}
+  const promise = new Promise<void>((done) => {
+    resolve = done
+  })
+  return { promise, resolve }
+}
+
+await play({
+  async 'side by side'() {
+    const scenes = [names, oldEnds, fastDeposits, oneTextOnOneRoute, onwardTransfers, signedOrders, throughTheGateway]
+    const results = await Promise.allSettled(scenes.map((scene) => scene()))
+    assert.ok(
+      results.every(({ status }) => status === 'fulfilled'),
+      inspect(results, { depth: 4 }),
+    )
+    await pendingOnAnotherRoute()
+  },
+
+  async 'retired route'() {
+    const [account, to] = [wallet(1), stranger()]
+    const order = deposit({ to, amount: '2', reference: 'too late' })
+    for (const action of [send, authorize]) {
+      await assert.rejects(action(cedar, { account, order }), { code: 'route_retired', message: /The route cedar is retired/ })
+    }
+    const onward = burn({ to, amount: '2', reference: 'too late', onward: 'cedar' })
+    await assert.rejects(send(brindle, { account, order: onward }), { code: 'cannot_go_on', message: /cedar is retired/ })
+    assert.equal((await send(cedar, { account: wallet(4), order: { ...onward, onward: undefined } })).repeat, false)
+  },
+})
