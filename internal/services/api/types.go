@@ -158,7 +158,7 @@ type Quote struct {
 	Fits             bool            `json:"fits" doc:"The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
 	WouldExpire      bool            `json:"would_expire" doc:"The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime."`
-	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down."`
+	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route."`
 	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that is to replace the source's end."`
 	Ratio            *Ratio          `json:"ratio,omitempty" doc:"Once a loss is shared, a payout is sent at this ratio."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: getDeadEnds lists it, or a deposit to it would be refunded, or a payout owed."`

@@ -966,7 +966,7 @@ export interface components {
              * @description How long the caps would hold it back, behind the transfers that are in flight now.
              */
             cap_wait_s: number;
-            /** @description The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down. */
+            /** @description The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route. */
             closed: boolean;
             /**
              * Format: int64
