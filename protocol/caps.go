@@ -14,7 +14,7 @@ type CapLimits struct {
 
 // DescribeExposure says what a quorum of signers can take in a day under both ledgers' caps. Neither ledger sees what the other has paid.
 func DescribeExposure(ashgrove, brindle CapLimits) string {
-	return fmt.Sprintf("Unless the bridge is paused, a quorum of stolen signer keys can take %s dollars in a day: %s on Ashgrove and %s on Brindle.",
+	return fmt.Sprintf("Unless the bridge is paused, a quorum of stolen signer keys can take %s dollars in a day: %s on the home ledger and %s on the destination.",
 		ashgrove.Daily+brindle.Daily, ashgrove.Daily, brindle.Daily)
 }
 

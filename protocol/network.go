@@ -79,6 +79,14 @@ func (n Network) RouteTo(chainID uint64) (_ Route, found bool) {
 	return Route{}, false
 }
 
+// Label returns what a sentence calls the destination of the route with that name. That is the name itself, if there is no label.
+func (n Network) Label(name string) string {
+	if route, err := n.Route(name); err == nil && name != "" && (route.Brindle.Name != "" || route.Name == Brindle.String()) {
+		return route.Deployment.Name(Brindle)
+	}
+	return name
+}
+
 // Names lists the routes' names.
 func (n Network) Names() (names []string) {
 	for _, route := range n {

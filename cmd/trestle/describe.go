@@ -45,6 +45,15 @@ func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
 	return text.String() + describeAsOf(d, transfers[0].AsOf)
 }
 
+// labelled returns copies to describe, in which an onward transfer's last ledger has its label, as the other two have.
+func labelled(network protocol.Network, transfers ...transfer.Transfer) []transfer.Transfer {
+	transfers = slices.Clone(transfers)
+	for i := range transfers {
+		transfers[i].To = network.Label(transfers[i].To)
+	}
+	return transfers
+}
+
 type description struct{ strings.Builder }
 
 func (text *description) row(label, format string, args ...any) {

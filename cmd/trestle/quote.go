@@ -25,7 +25,7 @@ func (w *wallet) quote(ctx context.Context, order client.Order) error {
 	if err != nil {
 		return err
 	}
-	return w.result(quote, describeFast(quote.Fast)+describeOnward(w.file.Deployment, order)+describeQuote(w.file.Deployment, quote))
+	return w.result(quote, describeFast(quote.Fast)+describeOnward(w.file.Deployment, w.file.Network.Label(order.Onward))+describeQuote(w.file.Deployment, quote))
 }
 
 func describeFast(q *client.FastQuote) string {
@@ -40,9 +40,9 @@ func describeFast(q *client.FastQuote) string {
 		q.Fee, q.Received, q.Fee+q.Received, time.Duration(q.UnfilledSeconds)*time.Second, lately, time.Duration(q.WaitSeconds)*time.Second)
 }
 
-func describeOnward(d protocol.Deployment, order client.Order) string {
-	if order.Onward == "" {
+func describeOnward(d protocol.Deployment, last string) string {
+	if last == "" {
 		return ""
 	}
-	return fmt.Sprintf("It goes to %s as a burn, and from there to %s as a deposit, which waits again. The rest is about the burn.\n", d.Name(protocol.Ashgrove), order.Onward)
+	return fmt.Sprintf("It goes to %s as a burn, and from there to %s as a deposit, which waits again. The rest is about the burn.\n", d.Name(protocol.Ashgrove), last)
 }

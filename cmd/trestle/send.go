@@ -161,9 +161,9 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.
 	var where string
 	if order.Onward != "" {
-		where = " on " + order.Onward
+		where = " on " + w.file.Network.Label(order.Onward)
 	} else if len(w.file.Network) > 1 {
-		where = " on " + w.Route().Ledger(order.Direction.Destination())
+		where = " on " + w.file.Deployment.Name(order.Direction.Destination())
 	}
 	w.say("%s to %s%s, with %s", order.Amount, order.To, where, refFlag(order))
 	sent, paid, err := s.pay(ctx, w, w.Client, key, order)
@@ -175,7 +175,7 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 	}
 	text := fmt.Sprintf("It is in transaction %s. Its stage is not known.\n", paid.Source.Hash)
 	if paid.Stage != "" {
-		text = describe(w.file.Deployment, paid)
+		text = describe(w.file.Deployment, labelled(w.file.Network, paid)...)
 	}
 	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block), sent.OtherBridge, paid}, text); err != nil {
 		return err

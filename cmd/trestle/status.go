@@ -113,7 +113,7 @@ func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, wai
 	}
 	var text string
 	if !w.json { // There may be thousands.
-		text = describe(w.file.Deployment, transfers...)
+		text = describe(w.file.Deployment, labelled(w.file.Network, transfers...)...)
 	}
 	if err := w.result(transfers, text); err != nil {
 		return err

@@ -138,7 +138,7 @@ func (w *wallet) watching(final bool) client.WaitOptions {
 		Final:   final,
 		Trouble: func(err error) { w.say("still trying: %v", err) },
 		Progress: func(transfers []transfer.Transfer) {
-			if line := progressLine(w.file.Deployment, transfers); line != said {
+			if line := progressLine(w.file.Deployment, labelled(w.file.Network, transfers...)); line != said {
 				said = line
 				w.say("%s", line)
 			}

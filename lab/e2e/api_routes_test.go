@@ -56,6 +56,9 @@ func TestFastAndOnwardTransfersAreFollowedAcrossRoutes(t *testing.T) {
 	trestle("status", onward.ID.String(), "--final").Expect(0, "arrived", "cedar/deposits/0/")
 	awaitStage(fast.Fill.Tx.Hash, transfer.Repaid)
 	awaitStage(onward.Source.Hash, transfer.Arrived)
+	if page, _ := getPage(w.ctx, url+"/v1/transactions/"+onward.Source.Hash.Hex()); len(page.Transfers) != 1 || !strings.HasSuffix(page.Transfers[0].Explanation, " on Cedar.") {
+		t.Errorf("the explanation lacks the last ledger's label: %+v", page)
+	}
 	w.trestle("transfers", api, "--route", "cedar", "--recipient", payee.Hex()).Expect(0, "2 listed", "repaid", "minted")
 	trestle("statement", payee.Hex(), api, "--route", "cedar", "--from=2020-01-01", "--to=2200-01-01", "--check").Expect(0, "99.95", "equal the token's Transfer events")
 	trestle("statement", w.alice.Address().Hex(), api, "--from=2020-01-01", "--to=2200-01-01", "--check").Expect(0, "equal the token's Transfer events")
@@ -67,7 +70,10 @@ func TestFastAndOnwardTransfersAreFollowedAcrossRoutes(t *testing.T) {
 	awaitStage(fast.Source.Hash, transfer.Repaid)
 	trestle("status", fast.Source.Hash.Hex(), "--timeout=8s").Expect(0, "repaid")
 	awaitStage(send("deposit", "5", "--to", "cedar", "--this-route-only").Source.Hash, transfer.Minted)
-	if _, status := getPage(w.ctx, url+"/v1/transfers"); status == http.StatusOK {
-		t.Error("the dead route answers")
+	response, err := get(w.ctx, url+"/v1/transfers")
+	w.must(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the dead route answers %s", response.Status)
 	}
 }

@@ -18,7 +18,7 @@ func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
 	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
 	friend := w.stranger().Address().Hex()
 
-	w.trestle("deposit", "100", "--fast", "--to", "cedar:"+friend, "--ref", "rent", "--spendable").Expect(0, "on cedar", "keeps 0.05", "cedar/deposits/")
+	w.trestle("deposit", "100", "--fast", "--to", "cedar:"+friend, "--ref", "rent", "--spendable").Expect(0, "on Cedar", "keeps 0.05", "cedar/deposits/")
 	w.trestle("balance", friend).Expect(0, "Cedar     99.95 ")
 	w.trestle("deposit", "100", "--fast", "--route", "cedar", "--quote").Expect(0, "the recipient gets 99.95", "paid 1 of the last 1")
 	w.trestle("deposit", "100", "--to", friend, "--ref", "rent").Expect(2, "on the route cedar")
@@ -26,7 +26,7 @@ func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
 	w.trestle("deposit", "100", "--to", "elm").Expect(64, "the routes are brindle, cedar")
 
 	w.trestle("deposit", "20", "--to", "cedar", "--wait").Expect(0)
-	w.trestle("burn", "7", "--route", "cedar", "--to", "brindle:"+friend, "--wait").Expect(0, "arrived")
+	w.trestle("burn", "7", "--route", "cedar", "--to", "brindle:"+friend, "--wait").Expect(0, "arrived", "from Ashgrove to Brindle as", " on Brindle.", "onward to  Brindle")
 	w.trestle("balance", friend, "--route", "brindle").Expect(0, "Brindle   7 ")
 
 	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()

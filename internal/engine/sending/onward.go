@@ -58,7 +58,8 @@ func (c *Client) readSecondLeg(ctx context.Context, home *reading.View, name str
 	case !next.Has(bridge.OnwardTransfers):
 		leg.refusal = fmt.Errorf("on the route %s, %w", last.Name, next.Need(bridge.OnwardTransfers))
 	case known != last.Ashgrove.Inbox:
-		leg.refusal = fmt.Errorf("the admin has not let transfers from %s go on to %s; burn the tokens, and deposit the dollars on that route", c.Route.Name, last.Name)
+		leg.refusal = fmt.Errorf("the admin has not let transfers from %s go on to %s; burn the tokens, and deposit the dollars on that route",
+			c.Network.Label(c.Route.Name), c.Network.Label(last.Name))
 	case next.DepositsClosed || leg.state.WindingDown:
 		leg.refusal = fmt.Errorf("the route %s takes no more deposits, so the transfer could not go on", last.Name)
 	case leg.state.Paused || leg.state.InPhase() != bridge.Open:
@@ -72,7 +73,7 @@ func (c *conditions) checkOnward(from common.Address, order Order) (Obstacle, er
 	leg := c.secondLegs[order.Onward]
 	switch {
 	case leg.doubt != nil:
-		return Unreadable, reading.Refuse("%w whether the transfer could go on to %s: %s", reading.ErrCannotTell, order.Onward, leg.doubt.Error())
+		return Unreadable, reading.Refuse("%w whether the transfer could go on by the route %s: %s", reading.ErrCannotTell, order.Onward, leg.doubt.Error())
 	case leg.refusal != nil:
 		return CannotGoOn, reading.Refuse("%w", leg.refusal)
 	case !c.features.OnwardOpen:
@@ -114,10 +115,10 @@ func (c *Client) checkLastLedger(ctx context.Context, home *reading.View, orders
 	if reading.HasReason(err, ethrpc.Moved) {
 		return err
 	} else if err != nil {
-		return reading.Refuse("%w whether %s would take the transfer: %s", reading.ErrCannotTell, last.Route.Name, err.Error())
+		return reading.Refuse("%w whether %s would take the transfer: %s", reading.ErrCannotTell, last.Ledgers[protocol.Brindle].Title, err.Error())
 	}
 	if err := found.refusal(common.Address{}, deposits); err != nil {
-		return reading.Refuse("it could not go on to %s: %w", last.Route.Name, reading.ReasonOf(err))
+		return reading.Refuse("it could not go on to %s: %w", last.Ledgers[protocol.Brindle].Title, reading.ReasonOf(err))
 	}
 	return nil
 }

@@ -126,7 +126,7 @@ func (o Order) validateIn(network protocol.Network, route protocol.Route) error 
 	case err != nil:
 		return reading.Refuse("%w", err)
 	case last.Name == route.Name:
-		return reading.Refuse("the tokens are on %s already, so they cannot go on to it", last.Name)
+		return reading.Refuse("the tokens are on %s already, so they cannot go on to it", network.Label(last.Name))
 	}
 	return nil
 }

@@ -48,8 +48,10 @@ func (p *presenter) present(t *index.Transfer) Transfer {
 }
 
 func (s *server) render(t *index.Transfer) Transfer {
+	labelled := *t
+	labelled.To = s.routes.network.Label(t.To)
 	shown := Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: t.Route, Direction: t.Direction,
+		Stage: t.Stage, Reason: t.Reason, Explanation: labelled.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: t.Route, Direction: t.Direction,
 		ID: textOf(t.ID), Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered,
 		Deadline: t.Deadline, Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.Version1,
 		OrderFee: t.OrderFee, Offer: t.Offer, To: t.To, RefundTo: t.RefundTo, FirstLeg: textOf(t.FirstLeg),

@@ -60,7 +60,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 	w.store.Store(db)
 	_ = w.database.set(fmt.Errorf("it has yet to compare its database with a new block of %s", w.Deployment.Name(store.Witness)))
 	payer := treasury.New(treasury.Config{Client: w.Bridge, Key: w.Key, Store: db, Float: w.Float, Log: w.Log, Registry: w.Metrics})
-	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers}
+	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers, Deployment: w.Deployment}
 	dispatcher := dispatch.New(dispatch.Options{
 		Store: db, Client: w.Bridge, Replica: replicaName, IsAlone: !database.IsPostgres(r.config.Location()),
 		Screen: r.Screen, Followed: books.Keep, Log: w.Log, Registry: w.Metrics,

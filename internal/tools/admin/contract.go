@@ -36,12 +36,13 @@ type Contract struct {
 
 // String names the ledger. On a home ledger with several routes, it names the route too.
 func (c *Contract) String() string {
-	name := cmp.Or(c.Route.Ledger(c.Side), c.Side.String())
 	if c.Side == protocol.Ashgrove && len(c.Network) > 1 {
-		return name + "/" + c.Route.Name
+		return c.ledgerName() + "/" + c.Route.Name
 	}
-	return name
+	return c.ledgerName()
 }
+
+func (c *Contract) ledgerName() string { return cmp.Or(c.Route.Ledger(c.Side), c.Side.String()) }
 
 // For returns another route's Vault, through the nodes of this one.
 func (c *Contract) For(route protocol.Route) *Contract {

@@ -81,7 +81,7 @@ func (p Repair) plan(ctx context.Context) (proposal Proposal, mismatches []error
 		for _, change := range scheduled {
 			isPlanned := slices.ContainsFunc(calls, func(c Call) bool { return c.ID() == change.Id })
 			if function := functionOf(change); (function == "repair" || function == "correctDebts") && !isPlanned {
-				mismatches = append(mismatches, fmt.Errorf("%s: the scheduled %s %#x is not in the plan", side, function, change.Id))
+				mismatches = append(mismatches, fmt.Errorf("%s: the scheduled %s %#x is not in the plan", r.contract, function, change.Id))
 				proposal.Notes = append(proposal.Notes, fmt.Sprintf("WARNING: %v. Cancel it.", mismatches[len(mismatches)-1]))
 			}
 		}

@@ -93,7 +93,7 @@ func (s *resumption) call(r *viewBatch) ([]Call, error) {
 		return nil, err
 	}
 	return []Call{r.immediate(r.endpoint(), endpoint.PackResume(last.Id, cures),
-		"resume from pause %d, paused since block %d, naming %d cures of %s%s", last.Id, last.PausedAt, cures, other.Side, remark)}, nil
+		"resume from pause %d, paused since block %d, naming %d cures of %s%s", last.Id, last.PausedAt, cures, other.ledgerName(), remark)}, nil
 }
 
 func (s *resumption) checkSamePause(r *viewBatch) error {

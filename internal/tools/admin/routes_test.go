@@ -55,6 +55,18 @@ func TestARetiredRouteTakesNoDepositsAndLetsItsHoldersLeave(t *testing.T) {
 	w.Must(w.Ashgrove.Mine(deposit))
 }
 
+func TestAFurtherRoutesCommandsNameItsOwnLedger(t *testing.T) {
+	withSender(t, func(w *world, _ *pooled, run func(Task, bool) string) {
+		for _, contract := range w.bridge {
+			contract.Route.Name, contract.Route.IsFirst = "cedar", false
+			contract.Network = protocol.Network{{Name: "base", IsFirst: true}, contract.Route}
+		}
+		if said := run(SetCheckpointSize(w.ends, 77), false); !strings.Contains(said, "--route cedar --min-block brindle:") {
+			w.t.Errorf("the block is not said to be cedar's:\n%s", said)
+		}
+	})
+}
+
 func TestTheGuardianPausesThroughItsExecutorUnlessTheEndsAreOlder(t *testing.T) {
 	w := newWorld(t, audittest.New(t))
 	if w.Must(w.mine(theGuardian, w.plan(Pause(w.ends))...)); !w.Status(protocol.Ashgrove).Paused || !w.Status(protocol.Brindle).Paused {

@@ -41,7 +41,7 @@ func (o Options) writeSafeBatches(p prepared) error {
 	for i, commands := range p.stages {
 		for _, c := range commands {
 			written++
-			name := fmt.Sprintf("%d-%s%s", written, c.contract().Side, [...]string{"", "-after-timelock"}[i])
+			name := fmt.Sprintf("%d-%s%s", written, c.contract().ledgerName(), [...]string{"", "-after-timelock"}[i])
 			if err := o.writeSafeBatch(name, c, p.expires); err != nil {
 				return err
 			}

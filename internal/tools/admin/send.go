@@ -82,14 +82,18 @@ func (s *sender) noteWritten(contract *Contract, block uint64) {
 // sayMinBlock is silent after calls on several destinations, since the flag has room for one.
 func (s *sender) sayMinBlock() {
 	var least transfer.MinBlock
+	var route string // Without it, the destination's height would be asked of the first route's ledger.
 	for contract, block := range s.written {
 		if contract.Side == protocol.Brindle && least[protocol.Brindle] != 0 {
 			return
 		}
+		if contract.Side == protocol.Brindle && len(contract.Network) > 1 && !contract.Route.IsFirst {
+			route = "--route " + contract.Route.Name + " "
+		}
 		least[contract.Side] = max(least[contract.Side], block)
 	}
 	if least != (transfer.MinBlock{}) {
-		s.say("A command that is given --min-block %s sees these calls.", least)
+		s.say("A command that is given %s--min-block %s sees these calls.", route, least)
 	}
 }
 

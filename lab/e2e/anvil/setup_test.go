@@ -112,7 +112,7 @@ func (w *world) deploy() {
 	refused("rehearsal = true\ntimelock = '5s'", "timelock = '72h'", "must be a multisig")
 	refused("'40000000'", "'1000'", "CapTooLow")
 	refused("31338", "5", "serves chain 31338")
-	deployer.expect(0, "can take 4000000000 dollars in a day: 2000000000 on Ashgrove", "deploy")
+	deployer.expect(0, "can take 4000000000 dollars in a day: 2000000000 on the home ledger", "deploy")
 	deployer.expect(0, "Nothing was sent", "deploy")
 	sent := func(l *ledger) uint64 { return l.number("eth_getTransactionCount", deployer.account, "latest") }
 	if sent(w.ashgrove)+sent(w.brindle) != 0 {

@@ -28,6 +28,8 @@ type Books struct {
 	// Accounts are those whose gas is counted, with any that were listed before. The first is the treasury.
 	Accounts []common.Address
 	Ledgers  [len(protocol.Sides)]Ledger
+	// Deployment names the ledgers in notes.
+	Deployment protocol.Deployment
 
 	// heldAt is the last time whose holdings are stored and final.
 	heldAt [len(protocol.Sides)]time.Time

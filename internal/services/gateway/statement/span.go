@@ -131,7 +131,7 @@ func (b *Books) missing(ctx context.Context, s *span) (notes []string, _ error) 
 	for _, side := range protocol.Sides {
 		booked, first, last := s.kept.Ledgers[side], s.opening[side].Number+1, s.closing[side].Number
 		if first < booked.First {
-			notes = append(notes, fmt.Sprintf("The books begin at %s block %d. Transactions before that are missing, and so may payments be.", side.Title(), booked.First))
+			notes = append(notes, fmt.Sprintf("The books begin at %s block %d. Transactions before that are missing, and so may payments be.", b.Deployment.Name(side), booked.First))
 		}
 		for _, gap := range booked.Gaps {
 			if gap.First > last {
@@ -143,12 +143,12 @@ func (b *Books) missing(ctx context.Context, s *span) (notes []string, _ error) 
 			}
 			if s.From.Before(time.Unix(int64(cut.Time), 0).Add(lossLasts)) {
 				notes = append(notes, fmt.Sprintf("The database lost data, so this statement is incomplete. "+
-					"Payments that were sent in %s blocks %d to %d, or soon after, are missing unless they were requested again.", side.Title(), gap.First, gap.Last))
+					"Payments that were sent in %s blocks %d to %d, or soon after, are missing unless they were requested again.", b.Deployment.Name(side), gap.First, gap.Last))
 			}
 		}
 		if slices.ContainsFunc(booked.Forks, func(fork store.Gap) bool { return first <= fork.Last && fork.First <= last }) {
 			notes = append(notes, fmt.Sprintf("This statement is incomplete, because a reorg was deeper than a lane waits. "+
-				"It may count transactions that %s no longer has.", side.Title()))
+				"It may count transactions that %s no longer has.", b.Deployment.Name(side)))
 		}
 	}
 	return notes, nil
