@@ -221,6 +221,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [recorded-runs](recorded-runs.md) | Under kills, lag, reorgs and stalls no answer was wrong and no event was lost. Under tight caps, one answer about health was wrong. |
 | [last-searches](last-searches.md) | All 50 chaos runs passed. Eight of 25,000 seeds failed: seven by a reverted batch, and one by a false alarm. |
 | [fault-scripts](fault-scripts.md) | The results of the scripts that show known faults. |
+| [gateway-on-two-routes](gateway-on-two-routes.md) | An independent test of the gateway found a recovery that mixed up two accounts, which is fixed, and a lost key that can pay on two routes. |
+| [trying-routes](trying-routes.md) | Routes, onward transfers and fills were tried from the manuals, and nobody but a filler lost money. |
 
 ## Fixes and changed tests
 
