@@ -29,5 +29,5 @@ The cost is a page load when the route changes, and an explorer that lists one r
 
 ## What is left
 
-A wallet shows one ledger. So before an onward transfer the app can ask only the API about the second route, and the API's quote does not say whether that route is retired or connected.
-Such a transfer ends as dollars on the home ledger.
+A wallet shows one ledger. So before an onward transfer the app can ask only the API about the second route, and the API's quote does not say whether the two are connected.
+If they are not, the transfer ends as dollars on the home ledger.

@@ -28,7 +28,7 @@ import {
 import { type Address, custom, type Hash, toFunctionSelector } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import type { Call } from './client.ts'
-import { control, find, network, play, transport, wallet } from './network.ts'
+import { control, find, network, play, transport, until, wallet } from './network.ts'
 
 const api = find('api-1').url
 const nodes = { ashgrove: transport('ashgrove'), brindle: transport('brindle'), cedar: transport('cedar') }
@@ -249,6 +249,9 @@ await play({
     }
     const onward = burn({ to, amount: '2', reference: 'too late', onward: 'cedar' })
     await assert.rejects(send(brindle, { account, order: onward }), { code: 'cannot_go_on', message: /cedar is retired/ })
+    await until(async () => (await quote(cedar, order)).closed)
+    const withoutHome = createTrestle({ network, api, brindle: nodes.brindle })
+    await assert.rejects(send(withoutHome, { account, order: onward }), { code: 'cannot_go_on', message: /closed to deposits/ })
     assert.equal((await send(cedar, { account: wallet(4), order: { ...onward, onward: undefined } })).repeat, false)
   },
 })
