@@ -71,20 +71,44 @@ A replica that met a damaged page answered 503 at once, but `/readyz` showed wha
 
 ## Measured
 
-[lab/gatewayload](../lab/gatewayload/doc.go) runs a release's own programs. Each figure is **one run on a shared machine**, whose load was 25 to 115 on 32 cores, so all are rough. The changes were not timed apart.
-The first three rows had all cores, with two for each replica. The others had four cores for everything, with the ledgers and the load.
+### The peak, on an idle machine
+
+[lab/gatewayload](../lab/gatewayload/doc.go) runs a release's own programs. 47ddc915 and d4e53584 took turns in its `BenchmarkPeak`, three times each with no warm-up run, on an idle virtual machine with 32 AMD EPYC cores.
+Each replica could use four cores, and PostgreSQL 15 was on the same machine with no standby. Two lines of the benchmark were changed: it offered only the four rates below, for 12 s each, and reported each step's CPU.
+A run stops after a p99 of over a second. A cell has the median p99 in ms, and the range.
+
+| Offered a second | 47ddc915, one replica | 47ddc915, three | d4e53584, one | d4e53584, three |
+| --- | --- | --- | --- | --- |
+| 5,000 | 51 (45 to 54) | 47 (26 to 54) | 43 (34 to 49) | 62 (46 to 66) |
+| 10,000 | 385 (150 to 397) | 116 (113 to 209) | 46 (44 to 66) | 39 (36 to 39) |
+| 15,000 | 1,330 (686 to 1,411) | 1,584 (509 to 1,762) | 76 (71 to 88) | 66 (50 to 99.7) |
+| 20,000 | 2,221, in one run | 1,991, in one run | 123 (100.5 to 349) | 87 (79 to 120) |
+| The highest of these within 100 ms, in each run | 5,000 in all | 5,000 in all | 15,000 in all | **15,000**, 20,000, 20,000 |
+
+- **20,000 a second with three replicas was met in two runs, and missed in the first,** at 120 ms. No higher rate was offered.
+- **Twice one replica's rate is a miss as measured:** 20,000 against 15,000. It would take at least 30,000, which was not tried.
+- The steps are coarse. The old limit lies between 5,000 and 10,000, so these figures do not show a gain of four times.
+- At 5,000 a second, three new replicas had a higher median than three old ones, though the ranges overlap.
+- A step is one Ashgrove block, and the ledgers may fall behind. These are rates of acknowledgements in a burst, and not of payments that end.
+
+At 20,000 a second, a lone replica used 3.4 to 3.6 of its four cores, which is probably its limit. Three used 5.3 to 5.7 of their twelve, and PostgreSQL 2.0 to 2.3 cores.
+No profile was taken, and the leader's share was not recorded, so what limits three is not known.
+The database pays for the gain: at 10,000 a second with three replicas it used 1.20 cores (1.15 to 1.26), against 0.71 (0.63 to 0.76). The replicas used about the same, 3.2 against 3.3.
+
+On a busy machine, with two cores for each replica, single runs had reached only 4,000 with one replica and with three, and 47ddc915 2,000 and 4,000.
+
+### The other targets, on a busy machine
+
+These were not repeated on the idle machine. Each figure is **one run on a shared machine**, whose load was 25 to 115 on 32 cores, so all are rough. The changes were not timed apart.
+The first row had all cores, with two for each replica. The others had four cores for everything, with the ledgers and the load. The webhooks and the old snapshot are **misses**.
 
 | | 47ddc915 | Now | Target |
 | --- | --- | --- | --- |
-| The most a second at a p99 of 100 ms, with one replica and with three | 2,000 and 4,000 | 4,000 and 4,000 | 20,000, and twice one replica's |
-| The first rate with a p99 over a second | 8,000 and 6,000 | 13,000 and 13,000 | |
 | p99 at 3,000 a second, with the database 10 ms away | 3,602 ms | 55 ms | 100 ms |
 | p99 at 600 a second, with 20,000 API keys | 4,674 ms | 37 ms | 50 ms |
 | The same with 100 webhooks that each get every event | over 1% not acknowledged | 130 ms, and the webhooks fell behind | 50 ms |
 | The same with 20,000,000 rows, and then with a snapshot two minutes old | not run | 33 ms and 56 ms; 0.50 and 0.53 cores of PostgreSQL | 50 ms with 40,000,000 |
 | From the first commit that Patroni's new primary confirms to the first acknowledgement | not run | under 0.1 s, after 22 to 23 s of Patroni's | 2 s |
-
-**The peak is not shown.** The machine had no idle cores, so those runs say nothing about how replicas add up.
 
 The store alone, in `BenchmarkLoad` on four cores, pays for this in CPU and log:
 
