@@ -118,6 +118,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [any-bridge-as-recipient](any-bridge-as-recipient.md) | One simulated call recognizes any bridge's contracts among 256 recipients. |
 | [client-engine](client-engine.md) | The client is a thin layer over three packages, and a text is paid on one route. |
 | [rows-across-payers](rows-across-payers.md) | A payroll follows whoever has paid a row, and never calls a stranger's payment its own. |
+| [routes-in-the-browser](routes-in-the-browser.md) | The SDK has a client for each route, and a page of the web app shows one route. |
 
 ## The API
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -90,7 +91,16 @@ func (c *Chain) Tip() *Block { return &c.Blocks[len(c.Blocks)-1] }
 // At is the canonical block with that number.
 func (c *Chain) At(number uint64) *Block { return &c.Blocks[number-c.Blocks[0].Number] }
 
-func (c *Chain) now() uint64 { return uint64(c.clock.Unix()) }
+// clocks guards every chain's clock, since two chains that share one may be asked at the same time.
+var clocks sync.Mutex
+
+func (c *Chain) time() time.Time {
+	clocks.Lock()
+	defer clocks.Unlock()
+	return *c.clock
+}
+
+func (c *Chain) now() uint64 { return uint64(c.time().Unix()) }
 
 func (c *Chain) newHash(salt ...any) common.Hash {
 	c.hashes++
@@ -98,7 +108,7 @@ func (c *Chain) newHash(salt ...any) common.Hash {
 }
 
 func (c *Chain) publish(blocks []Block) {
-	c.Blocks, c.History = blocks, append(c.History, Branch{*c.clock, blocks})
+	c.Blocks, c.History = blocks, append(c.History, Branch{c.time(), blocks})
 }
 
 // extend returns the branch with one more block.
@@ -141,7 +151,11 @@ func (c *Chain) Pass(blocks int) {
 }
 
 // Wait moves the clock on.
-func (c *Chain) Wait(seconds uint64) { *c.clock = c.clock.Add(time.Duration(seconds) * time.Second) }
+func (c *Chain) Wait(seconds uint64) {
+	clocks.Lock()
+	defer clocks.Unlock()
+	*c.clock = c.clock.Add(time.Duration(seconds) * time.Second)
+}
 
 // Submit queues a transaction for MinePending, which includes it even if it reverts.
 func (c *Chain) Submit(tx Tx) {

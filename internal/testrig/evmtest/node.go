@@ -46,7 +46,7 @@ func (n *Node) view() []Block {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for ; n.seen+1 < len(n.History); n.seen++ {
-		if n.History[n.seen+1].Published.Add(n.Lag).After(*n.clock) {
+		if n.History[n.seen+1].Published.Add(n.Lag).After(n.time()) {
 			return n.History[n.seen].Blocks
 		}
 	}
