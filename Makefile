@@ -143,7 +143,7 @@ test-chaos: build
 
 # Shows that the simulations find bugs that are planted in the services.
 planted:
-	$(LAB_TEST) -p 1 -count 1 -v -run TestPlantedBugsAreFound ./sim/... -plant
+	$(LAB_TEST) -p 1 -count 1 -v -run TestPlantedBugsAreFound ./sim ./sim/gatewaysim -plant
 
 # Shows that the invariant tests find bugs that are planted in the contracts.
 planted-contracts: $(NPM)
