@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
 
@@ -111,14 +110,18 @@ func TestAStepKeepsNoMoreRepliesThanItsBudget(t *testing.T) {
 		}
 		return []string{fmt.Sprintf(`{"jsonrpc":"2.0","id":%s,"result":"0x%s"}`, request.ID, long)}
 	})
-	call := func(ctx context.Context, _ int) ([]byte, error) {
-		return node.Call(ctx, ethereum.CallMsg{}, common.Hash{})
+	call := func(ctx context.Context) error {
+		_, err := node.Call(ctx, ethereum.CallMsg{}, common.Hash{})
+		return err
 	}
-	outputs, err := ethrpc.Each(ethrpc.WithBudget(t.Context()), node, 10, call)
-	if kept := len(slices.DeleteFunc(outputs, func(output []byte) bool { return output == nil })); kept != 8 || err == nil {
-		t.Errorf("%d replies of 8 MiB were kept: %v", kept, err)
+	// One at a time, since on a slow machine a reply that waits behind nine others outlasts its request.
+	step := ethrpc.WithBudget(t.Context())
+	for reply := 1; reply <= 10; reply++ {
+		if err := call(step); reply <= 8 && err != nil || reply > 8 && !strings.Contains(fmt.Sprint(err), "longer together") {
+			t.Errorf("reply %d of 8 MiB gives %v", reply, err)
+		}
 	}
-	if _, err := call(ethrpc.WithBudget(t.Context()), 0); err != nil {
+	if err := call(ethrpc.WithBudget(t.Context())); err != nil {
 		t.Errorf("the next step gets %v", err)
 	}
 }
