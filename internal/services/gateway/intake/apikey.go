@@ -24,9 +24,10 @@ const (
 	Read    Scope = "read"
 	Cancel  Scope = "cancel"
 	Screen  Scope = "screen" // post screening decisions
+	Owner   Scope = "owner"  // see and manage every account
 )
 
-// Scopes lists them all.
+// Scopes lists all but Owner.
 var Scopes = []Scope{Pay, Sponsor, Read, Cancel, Screen}
 
 // APIKey is an [[api_key]] table. A limit that is nil does not apply.
@@ -64,13 +65,13 @@ func (k APIKey) Validate() error {
 	if sum, err := hex.DecodeString(k.SHA256); err != nil || len(sum) != sha256.Size {
 		return errors.New("sha256 must be the 64 hexadecimal digits that `trestle gateway api-key` prints, and not the secret")
 	}
-	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, func(s Scope) bool { return !slices.Contains(Scopes, s) }) {
+	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, func(s Scope) bool { return s != Owner && !slices.Contains(Scopes, s) }) {
 		return fmt.Errorf("its scopes are %q, and must be some of %q", k.Scopes, Scopes)
 	}
 	if err := CheckAccount(k.Account); err != nil {
 		return err
-	} else if k.Account != "" && slices.Contains(k.Scopes, Screen) {
-		return fmt.Errorf("only a key that has no account may have the scope %q", Screen)
+	} else if k.Account != "" && (slices.Contains(k.Scopes, Screen) || slices.Contains(k.Scopes, Owner)) {
+		return fmt.Errorf("only a key that has no account may have the scope %q or %q", Screen, Owner)
 	}
 	if isZero(k.MaxAmount) || isZero(k.DailyAmount) || isZero(k.DailySponsoredGas) {
 		return errors.New("a limit must be above 0: leave it out to have none, or remove the scope to allow nothing")

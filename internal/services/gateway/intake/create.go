@@ -108,7 +108,7 @@ type prepared struct {
 	route *Route
 }
 
-func (s *Server) prepareRaw(caller *APIKey, raw jsontext.Value, now time.Time) (prepared, *refusal) {
+func (s *Server) prepareRaw(caller *Caller, raw jsontext.Value, now time.Time) (prepared, *refusal) {
 	if len(raw) > maxOneBytes {
 		return prepared{}, refuse(payments.TooLarge, "", "one payment may have %d bytes", maxOneBytes)
 	}
@@ -120,7 +120,7 @@ func (s *Server) prepareRaw(caller *APIKey, raw jsontext.Value, now time.Time) (
 }
 
 // prepare checks a request, as far as that can be done without the database.
-func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (prepared, *refusal) {
+func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (prepared, *refusal) {
 	key, request := keyed.IdempotencyKey, keyed.Request
 	if refused := caller.require(scopeOf(request)); refused != nil {
 		return prepared{}, refused

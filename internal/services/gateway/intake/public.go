@@ -67,7 +67,7 @@ type PublicProgress struct {
 }
 
 // publicCaller is the name under which all public orders are stored and counted.
-var publicCaller = &APIKey{Name: "[public_orders]", Scopes: []Scope{Sponsor}}
+var publicCaller = &Caller{APIKey: APIKey{Name: "[public_orders]", Scopes: []Scope{Sponsor}}}
 
 func (s *Server) registerPublic(api huma.API) {
 	handle(s, api, operation(api, "getPublicTerms", http.MethodGet, publicPath, "What the gateway sponsors without an API key"), s.publicTerms, Sponsor)

@@ -39,7 +39,7 @@ type eventsInput struct {
 }
 
 func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, error) {
-	return s.find(ctx, &callerOf(ctx).Account, input.ID)
+	return s.find(ctx, callerOf(ctx).Visible(), input.ID)
 }
 
 // find looks among all accounts if it is given nil.
@@ -76,7 +76,7 @@ func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, err
 		}
 		filter.Route = route.Name
 	}
-	filter.Account, filter.IsOldestFirst, filter.Limit, filter.Cursor = &callerOf(ctx).Account, input.OldestFirst, input.Limit, input.Cursor
+	filter.Account, filter.IsOldestFirst, filter.Limit, filter.Cursor = callerOf(ctx).Visible(), input.OldestFirst, input.Limit, input.Cursor
 	page, err := s.DB.ListAll(ctx, filter)
 	return page, cmp.Or(err, s.checkShown(page.Payments...))
 }

@@ -158,7 +158,7 @@ func TestLaterAStoppedQueueAndAnExpiredOrderRefuseOnlyNewKeys(t *testing.T) {
 		must.Get(f.as("all").Create(t.Context(), known, c.request))
 		must.NoError(t, f.Refresh(t.Context()))
 		for key, want := range map[string]payments.Code{known: "", fmt.Sprint("new ", i): c.want} {
-			submission, _ := f.prepare(&f.APIKeys[0], payments.Keyed{IdempotencyKey: key, Request: c.request}, time.Now().Add(2*time.Hour))
+			submission, _ := f.prepare(&Caller{APIKey: f.APIKeys[0]}, payments.Keyed{IdempotencyKey: key, Request: c.request}, time.Now().Add(2*time.Hour))
 			var got payments.Code
 			if err := must.Get(f.Store.Accept(t.Context(), []store.Submission{submission.Submission}))[0].Err; err != nil {
 				got = f.explain(err).Code

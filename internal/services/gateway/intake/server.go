@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -78,8 +77,6 @@ func Starting(w http.ResponseWriter) {
 	refuse(payments.Unavailable, "", "this replica is waiting for its database or its nodes; repeat the same request").write(w)
 }
 
-type callerKey struct{}
-
 // guard authenticates a request before its body is read.
 func (s *Server) guard(next http.Handler) http.Handler {
 	public := s.guardPublic(next)
@@ -99,7 +96,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		case len(r.Header.Values(keyHeader)) > 1:
 			invalid("idempotency_key", "the request has more than one %s", keyHeader).write(w)
 		default:
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, &Caller{*caller})))
 		}
 	})
 }
@@ -111,14 +108,4 @@ func (s *Server) authenticate(header string) *APIKey {
 		return nil
 	}
 	return s.keys[HashSecret(secret)]
-}
-
-func callerOf(ctx context.Context) *APIKey { return ctx.Value(callerKey{}).(*APIKey) }
-
-// require refuses a caller that has none of some scopes.
-func (k *APIKey) require(scopes ...Scope) *refusal {
-	if slices.ContainsFunc(scopes, func(scope Scope) bool { return slices.Contains(k.Scopes, scope) }) {
-		return nil
-	}
-	return refuse(payments.Forbidden, "", "the API key %q does not have the scope %q", k.Name, scopes[0])
 }

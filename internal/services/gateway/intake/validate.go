@@ -158,7 +158,7 @@ func checkText(field, text string, maxBytes int) *refusal {
 
 // admit refuses a valid request for a reason that depends on the time, the configuration or the release. The same request may
 // have been accepted before, so the store applies this only to a new key.
-func (s *Server) admit(route *Route, caller *APIKey, r payments.Request, now time.Time) *refusal {
+func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now time.Time) *refusal {
 	if r.Order != nil {
 		return s.admitOrder(route, *r.Order, now)
 	}
