@@ -20,7 +20,7 @@ import (
 func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller := APIKey{Name: "caller"}
-		ctx := context.WithValue(t.Context(), callerKey{}, &caller)
+		ctx := context.WithValue(t.Context(), callerKey{}, &Caller{APIKey: caller})
 		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
