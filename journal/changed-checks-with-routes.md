@@ -12,7 +12,7 @@ Only the tests that were mended here were run.
 | Payrolls under `withoutRows` | Three concern rules that only the old ends need. **The test of the caps had lost the new ends,** and now runs on both |
 | A signer's record in a takeover | **Deleted,** and restored. The test of two signers in one folder has an equal successor |
 | A webhook whose events were pruned | **Half of it was deleted,** and is restored in `notify` |
-| `TestEveryMissingLogIsCaught` | **It no longer demands every kind of event.** Lots and parcels now have a test. A missing `Repaid` or `NotRepaid` is not caught, so one node that omits it can make a repaid deposit look minted. Two of nine `Offered` logs were not missed either, and why was not looked into |
+| `TestEveryMissingLogIsCaught` | **It no longer demands every kind of event.** Lots and parcels now have a test. A missing `Repaid` or `NotRepaid` is not caught, so one node that omits it can make a repaid deposit look minted. Two of nine `Offered` logs were not missed either. [Both have since been traced](bugs/late-fill-1.md#logs-that-a-node-omits) |
 | The filler's judge, on a deposit that returns after a repair | Stricter for mints. It also allows a fill of such a deposit, which is right, since the repair has paid for the first |
 | That judge, on a fill after a too-deep reorg | The case is beyond the fault model, and counts toward the filler's limit. **It was too wide,** since it excused every later fill of the payment. It now excuses only the calldata that was signed before the reorg |
 | `instant_only` in the lab's load, the outside check and the test of the float | As strict, since it selects the old behaviour. But the new default is then tested only in the gateway's own tests and simulation, and not on a network |

@@ -14,7 +14,7 @@ Fills are stored by themselves and joined by lot at each look-up. The two legs o
 Equal transfers of one transaction are told apart by their order, which one lane keeps.
 
 A delivery's event waits until its source shows the entry. A fill's cannot, because anyone could then hold up a ledger's events with a fill of nothing.
-The price is that a fill which is indexed before its deposit may have no event of its own.
+A fill which is indexed before its deposit [is announced at the delivery](bugs/late-fill-1.md).
 
 An onward transfer has one `final`, on the route where it ends. A second one on the first route would have belonged to no block of that route's ledgers, so the rules for reorgs could not have voided it.
 
@@ -31,4 +31,4 @@ The first route's are the old ones, so an old index opens as it is, after a migr
 ## Left undone
 
 Fills, fees and the Forwarder's logs have no running total in the contracts' state, so only the agreement of the nodes shows that none is missing.
-They also have no chunks, so one block with more of them than a provider returns in a reply would stop that route's index.
+They also have no chunks, so a block with too many of them [is read from its receipts](bugs/index-flood-1.md).

@@ -31,7 +31,13 @@ func logsByChunk(ctx context.Context, v *reading.View, block uint64, tx common.H
 			return nil, err
 		}
 	}
-	logs = slices.DeleteFunc(logs, ofOthers)
+	unchunked := reading.Filter(v.Sources())
+	unchunked.Topics = [][]common.Hash{{bridge.FilledTopic, bridge.FeesPaidTopic, bridge.ForwardedTopic, bridge.ReturnedTopic}}
+	others, err := v.RPC.Logs(ctx, reading.Between(unchunked, block, block))
+	if err != nil {
+		return nil, err
+	}
+	logs = slices.DeleteFunc(append(logs, others...), ofOthers)
 	for lane := range protocol.Lanes {
 		stretches, err := (&Snapshot{Destination: v, Inbox: status}).deliveryStretches(ctx, lane, block)
 		if err != nil {

@@ -38,7 +38,52 @@ func (r *records) Fill(ctx context.Context) (*transfer.Filling, error) {
 	if !r.wasFilled && r.result != nil && r.result.Outcome != protocol.Voided {
 		return nil, nil
 	}
-	return r.fillOf(ctx, &transfer.Offer{Lot: lot.ID, Place: r.entry.Number() - lot.First, Lane: r.entry.Lane}, before, r.wasFilled)
+	offer := &transfer.Offer{Lot: lot.ID, Place: r.entry.Number() - lot.First, Lane: r.entry.Lane}
+	if r.isHeld {
+		return r.fillOfStray(ctx, offer)
+	}
+	return r.fillOf(ctx, offer, before, r.wasFilled)
+}
+
+// lotPlace names a fast deposit under any number.
+type lotPlace struct {
+	lot   common.Hash
+	place uint64
+}
+
+// fillOfStray is fillOf for a payment that may have been delivered before a reorg removed or renumbered it.
+func (s *Snapshot) fillOfStray(ctx context.Context, offer *transfer.Offer) (*transfer.Filling, error) {
+	if s.strayFills[offer.Lane] == nil {
+		taken, err := s.readStrayFills(ctx, offer.Lane)
+		if err != nil {
+			return nil, fmt.Errorf("look for the fills that deliveries took before a reorg: %w", err)
+		}
+		s.strayFills[offer.Lane] = taken
+	}
+	return s.fillOf(ctx, offer, place{block: s.Destination.Head.Number + 1}, s.strayFills[offer.Lane][lotPlace{offer.Lot, offer.Place}])
+}
+
+// readStrayFills finds the fills that a lane's deliveries have taken since it left the outbox. Its cost grows with the incident.
+func (s *Snapshot) readStrayFills(ctx context.Context, lane int) (map[lotPlace]bool, error) {
+	taken, tip := map[lotPlace]bool{}, s.Outbox.Sent()[lane]
+	for at := s.Inbox.Consumed()[lane]; at.Count > 0 && at != tip; {
+		if at.Count < tip.Count {
+			if sent, err := s.sentThrough(ctx, lane, at.Count); err != nil || sent.Position == at {
+				return taken, err
+			}
+		}
+		run, _, err := s.findDelivery(ctx, lane, at.Count, 0, s.Inbox.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		for number := run.First(); number <= at.Count; number++ {
+			if lot, _ := run.Entry(number).Lot(); run.Results[number-run.First()].Filler != (common.Address{}) {
+				taken[lotPlace{lot.ID, number - lot.First}] = true
+			}
+		}
+		at = run.Before.Position
+	}
+	return taken, nil
 }
 
 // fillOf returns the last fill of a payment before some place on Brindle. Unless one is known to exist, it asks the state first.
@@ -103,7 +148,7 @@ func (tr *tracer) addUnbackedFill(ctx context.Context, reorged, was *transfer.Tr
 			return err
 		}
 	}
-	fill, err := s.fillOf(ctx, was.Offer, place{block: s.Destination.Head.Number + 1}, false)
+	fill, err := s.fillOfStray(ctx, was.Offer)
 	if fill != nil {
 		reorged.Kind, reorged.Sender, reorged.Recipient, reorged.Amount, reorged.Offer = was.Kind, was.Sender, was.Recipient, was.Amount, was.Offer
 		reorged.SetFill(*fill)

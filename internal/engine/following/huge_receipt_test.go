@@ -67,7 +67,7 @@ func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testin
 	}
 }
 
-// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers, tables or repairs.
+// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers, tables, fills or repairs.
 func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *reading.View {
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
 		var first struct {
@@ -83,7 +83,8 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 				_ = json.Unmarshal(params[0], into)
 			}
 		}
-		isRare := len(first.Topics) == 1 && first.Topics[0][0] == bridge.RepairedTopic || len(first.Topics) == 2 && first.Topics[0][0] == bridge.RecipientsTopic
+		isRare := len(first.Topics) == 1 && slices.Contains([]common.Hash{bridge.RepairedTopic, bridge.FilledTopic}, first.Topics[0][0]) ||
+			 len(first.Topics) == 2 && first.Topics[0][0] == bridge.RecipientsTopic
 		isTooLarge := slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0)
 		isOfPayments := len(first.Topics) > 0 && slices.Equal(first.Topics[0], []common.Hash{bridge.DebtPaidTopic})
 		if isTooLarge && !isOfPayments {

@@ -49,7 +49,7 @@ func TestFastDepositsAreRightAfterARepair(t *testing.T) {
 	w.Fill(audittest.Filler, w.SendFast(audittest.Sender, 3, dollars(7)))
 	w.SendFast(audittest.Sender, 1, dollars(5))
 	w.SendFast(audittest.Sender, 2, dollars(6))
-	expectOutcomes(t, w, protocol.Deposits, "7 held, fill waiting", "5 held", "6 held") // The state forgets a fill at its delivery.
+	expectOutcomes(t, w, protocol.Deposits, "7 held, fill waiting", "5 held, fill waiting", "6 held") // The state forgets a fill at its delivery.
 	w.Repair()
 	w.Resume()
 	w.Relay()

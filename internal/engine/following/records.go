@@ -26,6 +26,8 @@ type records struct {
 	result   *bridge.Result
 	// wasFilled means that a delivery took the entry's fill, so that the Minter's state no longer shows it.
 	wasFilled bool
+	// isHeld means that the lanes have diverged, so that a delivery under another number may have taken it.
+	isHeld bool
 }
 
 func (r *records) id() transfer.ID {
@@ -48,7 +50,7 @@ func (r *records) Taken(ctx context.Context) (_ *gather.Taken, err error) {
 	if result.Parcel != nil {
 		taken.ForwardBy = result.Parcel.ForwardBy
 	}
-	if taken.Bare() == r.entry.Bare() {
+	if r.isHeld = taken.Bare() != r.entry.Bare(); !r.isHeld {
 		r.delivery, r.result, r.wasFilled = place{run.Block, run.Index, run.Tx}, result, result.Filler != common.Address{}
 	}
 	return taken, nil
@@ -75,7 +77,10 @@ func (r *records) Voided(ctx context.Context) (repair transfer.Tx, copies []tran
 
 func (r *records) IsVoid(ctx context.Context) (bool, error) { return r.isVoid(ctx, r.id()) }
 
-func (r *records) HasDiverged(ctx context.Context) (bool, error) { return r.hasDiverged(ctx, r.entry) }
+func (r *records) HasDiverged(ctx context.Context) (_ bool, err error) {
+	r.isHeld, err = r.hasDiverged(ctx, r.entry)
+	return r.isHeld, err
+}
 
 func (r *records) Signatures(ctx context.Context) uint64 { return r.signatures(ctx, r.id()) }
 
@@ -156,6 +161,12 @@ func (r *records) orderFee(ctx context.Context) (_ transfer.OrderFee, err error)
 			events, undecoded := v.Decode(logs)
 			return feesIn(events), errors.Join(err, undecoded)
 		})
+	}
+	if err != nil { // The block may have more of them than a reply holds.
+		if own, unread := receiptOf(ctx, v, r.entry.Tx); unread == nil {
+			fees, err = feesIn(own.events), nil
+			r.ownFees = map[common.Hash]orderFees{r.entry.Tx: fees}
+		}
 	}
 	return fees[reading.OwnRef{Owner: r.entry.Owner, Hash: r.entry.Ref}], err
 }

@@ -55,6 +55,7 @@ type Snapshot struct {
 	fees            reading.Memo[uint64, orderFees] // by block
 	ownFees         map[common.Hash]orderFees       // of the transaction that the request names
 	fills           map[common.Hash]*lotFills
+	strayFills      [protocol.Lanes]map[lotPlace]bool
 	parcels         map[common.Hash]*parcelFate
 }
 

@@ -28,8 +28,10 @@ const (
 // place it lacks reads the index by itself.
 type fanOut struct {
 	streams atomic.Int64 // It rests while there are none.
-	joined  broadcast
-	grew    [maxWaves]broadcast
+	// unmatched is the highest Point.Unmatched of any stream, which the next bundles must serve.
+	unmatched atomic.Uint64
+	joined    broadcast
+	grew      [maxWaves]broadcast
 
 	mu    sync.RWMutex
 	sides [2]fanOutSide
@@ -125,6 +127,9 @@ func (s *server) extendFanOut(snapshot *index.Snapshot) (hasMoved bool, _ error)
 		if from == (index.Point{}) || !snapshot.Horizon.Covers(side, from.FirstOpen()) {
 			from = now[side]
 		}
+		if side == protocol.Brindle {
+			from.Unmatched = min(max(from.Unmatched, s.fanOut.unmatched.Load()), from.Block)
+		}
 		changes, to, err := snapshot.BlockChanges(side, from, factsPerBundle)
 		if err != nil {
 			return false, err
@@ -180,17 +185,20 @@ func (f *fanOut) after(side protocol.Side, point index.Point, history index.Hist
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	own := &f.sides[side]
-	if point == own.head || (own.head.IsBeforeEndOf(point) && history.Has(point.Block, point.Hash)) {
+	if point.Unmatched > f.unmatched.Load() { // If another stream's lower one wins, this one stores its own again.
+		f.unmatched.Store(point.Unmatched)
+	}
+	if own.head.Serves(point) || (own.head.IsBeforeEndOf(point) && history.Has(point.Block, point.Hash)) {
 		return nil, 0, own.isLive
 	}
 	for _, b := range slices.Backward(own.bundles) {
-		if b.from == point {
+		if b.from.Serves(point) {
 			return b, 0, true
 		}
 	}
 	for _, b := range own.bundles {
 		for i := 0; b.to.Block == point.Block && i < len(b.events); i++ {
-			if b.events[i].after == point {
+			if b.events[i].after.Serves(point) {
 				return b, i + 1, true
 			}
 		}

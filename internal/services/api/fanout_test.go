@@ -107,3 +107,27 @@ func TestAForgeryHoldsUpNoOtherAccountsStream(t *testing.T) {
 	r.index()
 	expectEvent(stream, "sent 2")
 }
+
+// The stream passed the fill on another replica, which lacked the deposit. This one's fan-out starts after it.
+func TestASharedStreamGetsAFillThatItPassedElsewhere(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	r.serve()
+	r.Fill(bob, r.SendFast(alice, 1, protocol.Payment{Recipient: carol, Amount: 5 * protocol.Unit}))
+	filledAt := r.Brindle.Tip().Number
+	r.Ashgrove.Pass(4)
+	r.Brindle.Pass(4)
+	r.index()
+	defer r.fanOut.join()()
+	cursor := r.awaitFanOut()
+	cursor[protocol.Brindle].Unmatched = filledAt
+	stream := listen(t, r.url+"/v1/events", cursor.String())
+	r.isShared(cursor)
+	r.Brindle.Pass(1)
+	r.index()
+	r.Relay()
+	r.index()
+	for _, want := range []string{"filled 5", "fill_final 5", "delivered 5"} {
+		expectEvent(stream, want)
+	}
+}

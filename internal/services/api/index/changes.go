@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
@@ -197,7 +196,7 @@ func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfe
 }
 
 func (r *changeReader) enter(block uint64) {
-	next := Point{Block: block, Hash: r.histories[r.side].At(block).hash(), Final: r.point.Final}
+	next := Point{Block: block, Hash: r.histories[r.side].At(block).hash(), Final: r.point.Final, Unmatched: min(r.point.Unmatched, block)}
 	if block < r.point.Reach {
 		next.Reach, next.ReachAnchor = r.point.Reach, r.point.ReachAnchor
 	}
@@ -343,29 +342,6 @@ func (r *changeReader) readSent(p phase, block uint64, after, end Pos) error {
 	return err
 }
 
-// readFills never waits for a deposit, since anyone can fill a lot that will never come. If the deposit is indexed later, its
-// WasSent shows the fill.
-func (r *changeReader) readFills(p phase, block uint64, after, end Pos) error {
-	fills, err := r.fills(selectFillsAfter, after, end, r.left)
-	payments, unread := r.paymentsOf(fills, after, r.left)
-	kind := WasFilled
-	if p.kind == BecameFinal {
-		kind = FillIsFinal
-	}
-	for i := 0; err == nil && i < len(payments); i++ {
-		var t *Transfer
-		var sent *Sent
-		if d := payments[i].deposit; d != nil && r.involves(&d.Sent) && (kind == WasFilled || d.Lane == p.lane) {
-			t, err = r.filledBy(payments[i])
-			sent = &d.Sent
-		}
-		if err == nil { // A reorg of Ashgrove can renumber the deposit, and must not rename the change.
-			err = r.pass(kind, block, Item{Place: payments[i].Place, Number: uint64(payments[i].Pos)}, t, sent)
-		}
-	}
-	return cmp.Or(err, unread)
-}
-
 // consumedIn returns the next deliveries that a phase has to consider.
 func (r *changeReader) consumedIn(p phase, block uint64, after, end Pos) (rows []taken, _ error) {
 	if p.debts {
@@ -417,6 +393,11 @@ func (r *changeReader) readConsumed(p phase, block uint64, after, end Pos) error
 		kind := p.kind
 		if p.debts && t != nil && isForwarded(t) {
 			kind = WasForwarded
+		}
+		if kind == WasDelivered && t != nil && t.Fill != nil && sent.Kind == protocol.FastDeposit {
+			if err := r.announceUnmatched(t, sent, consumed.Pos); err != nil {
+				return err
+			}
 		}
 		if err := r.pass(kind, block, consumed.Item, t, sent); err != nil {
 			return err

@@ -31,6 +31,9 @@ type Point struct {
 	// Reach is the last height that a Reorg listed, until the point gets there, and ReachAnchor identifies the facts up to it.
 	// The list may have made void changes stand again, so the reader must be told if those blocks are replaced in turn.
 	Reach, ReachAnchor uint64
+	// Unmatched is the last block in which a fill was passed over for want of its deposit. Fills up to there are announced
+	// again when their deposits are delivered.
+	Unmatched uint64
 
 	astray bool   // Hash is not known to be on the ledger, nor to have left it.
 	listed uint64 // the next height to list, while a reorg takes several changes
@@ -38,6 +41,12 @@ type Point struct {
 
 // FirstOpen is the first block that is not yet final in every lane. All changes of earlier blocks have been read.
 func (p Point) FirstOpen() uint64 { return min(slices.Min(p.Final[:]), p.Block) }
+
+// Serves reports whether the changes after p include all those after another point, and nothing but repeats besides.
+func (p Point) Serves(other Point) bool {
+	other.Unmatched = max(other.Unmatched, p.Unmatched)
+	return p == other
+}
 
 // IsAtEnd reports whether all changes of the point's block have been read.
 func (p Point) IsAtEnd() bool { return p.Phase == len(phases) }
@@ -90,7 +99,11 @@ const pointFormat = "%d.%d.%x.%d.%d.%d.%x.%d.%x.%x"
 
 // Append appends the point's half of a cursor's text.
 func (p Point) Append(to []byte) []byte {
-	return fmt.Appendf(to, pointFormat, p.Block, p.Phase, int64(p.Done), p.Final[0], p.Final[1], p.Final[2], p.Anchor, p.Reach, p.ReachAnchor, p.Hash[:])
+	to = fmt.Appendf(to, pointFormat, p.Block, p.Phase, int64(p.Done), p.Final[0], p.Final[1], p.Final[2], p.Anchor, p.Reach, p.ReachAnchor, p.Hash[:])
+	if p.Unmatched != 0 {
+		to = fmt.Appendf(to, ".%d", p.Unmatched)
+	}
+	return to
 }
 
 // AppendCursor appends a cursor's text, given those of its points.
@@ -110,10 +123,10 @@ func ParseCursor(text string) (c Cursor, err error) {
 		var hash []byte
 		point := &c[side]
 		// The round trip below catches errors.
-		_, _ = fmt.Sscanf(part, pointFormat, &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2],
-			&point.Anchor, &point.Reach, &point.ReachAnchor, &hash)
+		_, _ = fmt.Sscanf(part, pointFormat+".%d", &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2],
+			&point.Anchor, &point.Reach, &point.ReachAnchor, &hash, &point.Unmatched)
 		point.Hash = common.BytesToHash(hash)
-		valid = valid && max(point.Block, point.Reach) <= maxBlock && point.Phase >= 0 && point.Phase <= len(phases) && point.Done >= 0
+		valid = valid && max(point.Block, point.Reach) <= maxBlock && point.Unmatched <= point.Block && point.Phase >= 0 && point.Phase <= len(phases) && point.Done >= 0
 	}
 	if !valid || c.String() != text {
 		return Cursor{}, errors.New("it is not the id of any message")

@@ -353,8 +353,13 @@ func (ix *Indexer) readNextPage(ctx context.Context, s span, head ethrpc.Header)
 	err := ix.bridge.RPC.Parallel(ctx,
 		func(ctx context.Context) error { return ix.readHeaders(ctx, now, []uint64{s.To}) },
 		func(ctx context.Context) error {
-			page, pageErr = ix.readPage(ctx, s.blocks(), s.From, head, s.Unread, false) // A reorg may be why it fails, so the header decides.
-			return nil
+			if i := slices.IndexFunc(s.Unread, func(f feed) bool { return f.Block != 0 }); i >= 0 {
+				page, pageErr = ix.readReceipts(ctx, s.Headers[s.Unread[i].Block].Hash, s.Unread[i])
+				page.unread = slices.Concat(s.Unread[:i], page.unread, s.Unread[i+1:])
+			} else {
+				page, pageErr = ix.readPage(ctx, s.blocks(), s.From, head, s.Unread, false)
+			}
+			return nil // A reorg may be why it fails, so the header decides.
 		})
 	if err == nil && now[s.To].Hash != s.Headers[s.To].Hash {
 		ix.forked = true

@@ -24,11 +24,10 @@ func TestEveryMissingLogIsCaught(t *testing.T) {
 	})
 }
 
-// A missing fill or repayment shows only in a comparison of nodes.
 func TestAMissingLogOfLotsOrParcelsIsCaught(t *testing.T) {
 	f := withEveryone(t)
 	f.UseEverything(func() {})
-	topics := []common.Hash{bridge.LotsGivenTopic, bridge.HeldTopic, bridge.NotForwardedTopic}
+	topics := []common.Hash{bridge.OfferedTopic, bridge.LotsGivenTopic, bridge.HeldTopic, bridge.NotForwardedTopic}
 	if tried := f.hideEachLog(topics); tried != len(topics) {
 		t.Errorf("only %d of %d kinds of event were tried", tried, len(topics))
 	}
@@ -45,8 +44,9 @@ func (f *fixture) hideEachLog(topics []common.Hash) int {
 					continue
 				}
 				hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool {
-					// Any log of the same table would serve.
-					return reflect.DeepEqual(other, log) || (slices.Contains(bridge.TableTopics, log.Topics[0]) && slices.Equal(other.Topics, log.Topics))
+					// Any log of the same table would serve, and a lot that lies in two chunks is offered in both.
+					isSameLot := hasTopic(log, bridge.OfferedTopic) && hasTopic(other, bridge.OfferedTopic) && other.Topics[3] == log.Topics[3]
+					return reflect.DeepEqual(other, log) || isSameLot || (slices.Contains(bridge.TableTopics, log.Topics[0]) && slices.Equal(other.Topics, log.Topics))
 				}
 				if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
 					f.t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)

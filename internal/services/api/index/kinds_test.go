@@ -46,10 +46,10 @@ func (f *fixture) expectSameWhenRebuilt() {
 func TestEveryKindOfTransferIsTalliedListedRebuiltAndPruned(t *testing.T) {
 	f := withEveryone(t)
 	seen, cursor, step := map[transfer.Stage]bool{}, f.now(), 0
-	var heard []string
+	var heard []Change
 	f.UseEverything(func() {
 		f.tally(1)
-		heard = append(heard, summarise(f.changes(&cursor, nil))...)
+		heard = append(heard, f.changes(&cursor, nil)...)
 		if step++; step%7 == 2 {
 			f.expectTrueSearches(seen)
 		}
@@ -60,8 +60,7 @@ func TestEveryKindOfTransferIsTalliedListedRebuiltAndPruned(t *testing.T) {
 	if f.expectTrueSearches(seen); !seen[transfer.Repaid] || !seen[transfer.Forwarding] || !seen[transfer.Refunded] || !seen[transfer.Owed] {
 		t.Errorf("the history has only the stages %v", seen)
 	}
-	heard = append(heard, "filled 1", "filled 1", "fill_final 1", "fill_final 1") // These came before their deposits.
-	if again := summarise(f.changes(new(Beginning(f.Deployment)), nil)); !slices.Equal(slices.Sorted(slices.Values(again)), slices.Sorted(slices.Values(heard))) {
+	if again := f.changes(new(Beginning(f.Deployment)), nil); !slices.Equal(distinctIDs(again), distinctIDs(heard)) {
 		t.Errorf("the stream had %d changes as they came, and has %d from the start", len(heard), len(again))
 	}
 

@@ -41,6 +41,8 @@ type feed struct {
 	Inbox bool
 	Lane  int
 	Chunk uint64
+	// Block, if it is set, makes it that block's events without a chunk instead. Chunk then counts transactions.
+	Block uint64 `json:",omitempty"`
 	since uint64 // the first block that may have such logs
 }
 
@@ -101,12 +103,23 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 	if nodes.IsOneURL() && from+2*leastUnsettled < head.Number { // A span nearer to the head has every header, which shows a log's branch.
 		nodes = nodes.Linked(head)
 	}
+	flooded := make([]feed, len(parts))
 	answers, err := ethrpc.Each(ctx, ix.bridge.RPC, len(queries)*len(parts), func(ctx context.Context, i int) ([]types.Log, error) {
 		query := parts[i%len(parts)]
 		query.Addresses, query.Topics = queries[i/len(parts)].Addresses, queries[i/len(parts)].Topics
 		logs, err := nodes.Logs(ctx, query)
-		if err != nil && ix.side == protocol.Ashgrove && slices.Contains(query.Topics[0], bridge.DebtPaidTopic) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
-			return ix.readUnchunked(ctx, query, from, head)
+		if err == nil || !slices.Equal(query.Topics[0], unchunkedTopics) || query.BlockHash == nil && query.FromBlock.Cmp(query.ToBlock) != 0 {
+			return logs, err
+		}
+		block := from
+		if query.BlockHash == nil {
+			block = query.FromBlock.Uint64()
+		}
+		if ix.side == protocol.Ashgrove {
+			logs, err = ix.readAmidDebts(ctx, query, block, head)
+		}
+		if err != nil && ix.chunks == minChunks { // It has failed several times in a row.
+			flooded[i%len(parts)], logs, err = feed{Block: block, since: block}, nil, nil
 		}
 		return logs, err
 	})
@@ -131,6 +144,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 			p.unread = append(p.unread, f)
 		}
 	}
+	p.unread = append(p.unread, slices.DeleteFunc(flooded, func(f feed) bool { return f.Block == 0 })...)
 	ix.blocks, ix.chunks, ix.width = min(ix.blocks+ix.blocks/8, maxBlocks), min(2*ix.chunks, maxChunks), min(ix.width+1, minBlocks)
 	p.logs = slices.Concat(append(replies, tables)...)
 	slices.SortStableFunc(p.logs, func(a, b types.Log) int {
@@ -147,15 +161,11 @@ func (ix *Indexer) readTables(ctx context.Context, replies [][]types.Log) ([]typ
 	return slices.Concat(tables...), err
 }
 
-// readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
-// A query by hash is of the given block.
-func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery, block uint64, head ethrpc.Header) (logs []types.Log, err error) {
+// readAmidDebts reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
+func (ix *Indexer) readAmidDebts(ctx context.Context, query ethereum.FilterQuery, block uint64, head ethrpc.Header) (logs []types.Log, err error) {
 	query.Topics = [][]common.Hash{slices.DeleteFunc(slices.Clone(query.Topics[0]), func(topic common.Hash) bool { return topic == bridge.DebtPaidTopic })}
 	if logs, err = ix.bridge.RPC.Logs(ctx, query); err != nil {
 		return nil, err
-	}
-	if query.BlockHash == nil {
-		block = query.FromBlock.Uint64()
 	}
 	payments, err := ix.bridge.PaymentsIn(ctx, head.Hash, block)
 	return append(logs, payments...), err
