@@ -29,7 +29,10 @@ type Block struct {
 	Time   uint64
 }
 
-func clock(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
+// lastSecond ends the year 9999. A sender can name a later time, which JSON cannot hold.
+const lastSecond = 253_402_300_799
+
+func clock(seconds uint64) time.Time { return time.Unix(int64(min(seconds, lastSecond)), 0).UTC() }
 
 // NewAsOf names two blocks.
 func NewAsOf(ashgrove, brindle Block) AsOf {

@@ -84,7 +84,7 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 			}
 		}
 		isRare := len(first.Topics) == 1 && slices.Contains([]common.Hash{bridge.RepairedTopic, bridge.FilledTopic}, first.Topics[0][0]) ||
-			 len(first.Topics) == 2 && first.Topics[0][0] == bridge.RecipientsTopic
+			len(first.Topics) == 2 && first.Topics[0][0] == bridge.RecipientsTopic
 		isTooLarge := slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0)
 		isOfPayments := len(first.Topics) > 0 && slices.Equal(first.Topics[0], []common.Hash{bridge.DebtPaidTopic})
 		if isTooLarge && !isOfPayments {

@@ -109,6 +109,7 @@ func TestAForgeryHoldsUpNoOtherAccountsStream(t *testing.T) {
 }
 
 // The stream passed the fill on another replica, which lacked the deposit. This one's fan-out starts after it.
+// The deposit's offer ends after the year 9999, which must not spoil the JSON.
 func TestASharedStreamGetsAFillThatItPassedElsewhere(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, newWorld(t))
