@@ -100,8 +100,9 @@ func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache 
 		defer os.RemoveAll(scratch)
 		cache = Cache(scratch)
 	}
-	return cache.with(ctx, usersOf(s.Schedule, chain, opening), func(base string) error {
-		_, err := statedir.Extend(base, dir, contracts)
+	shared, own := usersOf(s.Schedule, chain, opening).split(opening.Population)
+	return cache.with(ctx, shared, func(base string) error {
+		_, err := statedir.Extend(base, dir, own.under(contracts))
 		return err
 	})
 }

@@ -193,3 +193,23 @@ func TestCacheReusesRebuildsAndEvicts(t *testing.T) {
 	}
 	expect(t, "the number of cached states", uint64(len(must.Get(os.ReadDir(filepath.Dir(dir))))), cachedStates)
 }
+
+func TestOtherTrafficSharesThePopulationAndGetsTheSameStateAsIfItDidNot(t *testing.T) {
+	const batched = "duration = '5s'\n[users]\ncount = 400\nfund_all = true\napps = 2\n[[traffic]]\nbatch_deposits = true\nbatch_burns = true\n"
+	for _, chain := range protocol.Sides {
+		names := map[string]bool{}
+		for _, rates := range []string{"deposits = 5\nburns = 5", "deposits = 9\nburns = 2\n[[traffic]]\nat = '3s'\ndeposits = 3\nburns = 3"} {
+			s, dir := spec(batched+rates), t.TempDir()
+			opening := s.Schedule.Opening(chain)
+			whole := usersOf(s.Schedule, chain, opening)
+			shared, _ := whole.split(opening.Population)
+			names[shared.fingerprint()] = true
+			must.NoError(t, s.Write(t.Context(), chain, dir+"/split", ""))
+			must.Get(statedir.Write(dir+"/users", whole.accounts()))
+			if must.Get(statedir.Extend(dir+"/users", dir+"/whole", must.Get(s.contracts(chain, opening)))) != must.Get(statedir.Root(dir+"/split")) {
+				t.Errorf("%s has another state", chain)
+			}
+		}
+		expect(t, "the number of populations", uint64(len(names)), 1)
+	}
+}

@@ -1,7 +1,9 @@
 package genesis
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -88,6 +90,41 @@ func approvalsOf(route *scenario.Schedule) (all []approval) {
 	return all
 }
 
+// split takes out what depends on the traffic, so that scenarios with the same population share the rest in the cache.
+// Laying a user over a state takes many times as long as building one, so it takes nothing out if many users send.
+func (u users) split(population []common.Address) (shared, own users) {
+	shared, own = u, u
+	shared.balances, shared.approvals, own.balances = make(map[common.Address]uint64, len(population)), nil, map[common.Address]uint64{}
+	if u.withCoin != nil {
+		shared.withCoin = []common.Address{}
+	}
+	for _, user := range population {
+		shared.balances[user] = scenario.FundAllBalance
+	}
+	for user, balance := range u.balances {
+		if was, isShared := shared.balances[user]; !isShared || was != balance {
+			own.balances[user] = balance
+		}
+	}
+	if len(own.balances)+len(own.approvals) > len(population)/16 {
+		return u, users{at: u.at}
+	}
+	return shared, own
+}
+
+// under adds the users to a layer, whose own accounts and slots come first.
+func (u users) under(layer types.GenesisAlloc) types.GenesisAlloc {
+	for address, account := range u.accounts() {
+		if above, has := layer[address]; has {
+			maps.Copy(account.Storage, above.Storage)
+			above.Storage, above.Balance = account.Storage, cmp.Or(above.Balance, account.Balance)
+			account = above
+		}
+		layer[address] = account
+	}
+	return layer
+}
+
 // accounts gives each user any coin, its tokens and, on Ashgrove, an unlimited allowance for Brindle's Vault.
 func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 	return func(yield func(common.Address, types.Account) bool) {
@@ -123,8 +160,11 @@ func (u users) fingerprint() string {
 	for address, account := range sample.accounts() {
 		_, _ = fmt.Fprint(digest, address, account)
 	}
-	for _, user := range slices.SortedFunc(maps.Keys(u.balances), common.Address.Cmp) {
-		digest.Write(binary.BigEndian.AppendUint64(user[:], u.balances[user]))
+	var all [sha256.Size]byte // in any order
+	for user, balance := range u.balances {
+		one := sha256.Sum256(binary.BigEndian.AppendUint64(user[:], balance))
+		subtle.XORBytes(all[:], all[:], one[:])
 	}
+	digest.Write(all[:])
 	return fmt.Sprintf("%s-%s", u.ledger, hex.EncodeToString(digest.Sum(nil)[:12]))
 }

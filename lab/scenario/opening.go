@@ -8,8 +8,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// fundAllBalance is what fund_all gives every user on each ledger, besides what it will send.
-const fundAllBalance = 100 * Unit
+// FundAllBalance is what fund_all gives every user on each ledger, besides what it will send.
+const FundAllBalance = 100 * Unit
 
 // Opening is what genesis must put on one ledger. Each route's Escrow must hold the Supply of its destination.
 type Opening struct {
@@ -17,6 +17,8 @@ type Opening struct {
 	Supply   uint64                    // their sum
 	Senders  []common.Address          // these send transactions, and so need coin for gas
 	Refused  []common.Address
+	// Population is the users that fund_all funds, whatever the traffic, without the apps and the partners.
+	Population []common.Address
 }
 
 func (o *Opening) give(to common.Address, amount uint64) {
@@ -26,19 +28,20 @@ func (o *Opening) give(to common.Address, amount uint64) {
 
 // Opening works out the genesis of one of the route's ledgers: each sender has what it will send. Ashgrove's covers all routes.
 func (s *Schedule) Opening(chain protocol.Side) Opening {
-	opening := Opening{Balances: map[common.Address]uint64{}, Refused: Refused(chain)}
+	opening := Opening{Balances: make(map[common.Address]uint64, len(s.everyone)), Refused: Refused(chain)}
 	routes, funded := s.Routes(), s.everyone
+	count := s.Scenario.Users.Count
 	if chain == protocol.Brindle {
-		routes = []*Schedule{s}
-		if funded != nil { // The apps and the partners follow the users.
-			funded = slices.Concat(funded[:s.Scenario.population().Count], funded[s.Scenario.Users.Count:])
-		}
+		routes, count = []*Schedule{s}, s.Scenario.population().Count
+	}
+	if funded != nil { // The apps and the partners follow the users.
+		opening.Population, funded = funded[:count], slices.Concat(funded[:count], funded[s.Scenario.Users.Count:])
 	}
 	for _, route := range routes {
 		route.fundSenders(chain, &opening)
 	}
 	for _, user := range funded {
-		opening.give(user, fundAllBalance)
+		opening.give(user, FundAllBalance)
 	}
 	if fillers := s.Scenario.Fillers; chain == protocol.Brindle {
 		for n := 1; n <= fillers.Count; n++ {

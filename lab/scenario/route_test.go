@@ -166,7 +166,7 @@ func TestRoutesShareOnlyTheirSendersNoncesOnAshgrove(t *testing.T) {
 	}
 	opening := routes[2].Opening(protocol.Ashgrove)
 	for from, amount := range sent {
-		if opening.Balances[from] != amount+fundAllBalance {
+		if opening.Balances[from] != amount+FundAllBalance {
 			t.Errorf("%s sends %d, and starts with %d", from, amount, opening.Balances[from])
 		}
 	}

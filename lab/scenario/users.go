@@ -2,11 +2,10 @@ package scenario
 
 import (
 	"crypto/ecdsa"
-	"encoding/binary"
-	"runtime"
+	"math/big"
 	"strconv"
-	"sync"
 
+	"github.com/consensys/gnark-crypto/ecc/secp256k1"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -17,10 +16,13 @@ import (
 // shares one population, and anyone can work out the keys.
 type User uint32
 
+var firstSecret = crypto.Keccak256Hash([]byte("trestle-lab user")).Big()
+
+func (u User) secret() *big.Int { return new(big.Int).Add(firstSecret, big.NewInt(int64(u))) }
+
 // Key derives the user's private key.
 func (u User) Key() *ecdsa.PrivateKey {
-	secret := crypto.Keccak256(binary.BigEndian.AppendUint32([]byte("trestle-lab user "), uint32(u)))
-	return crypto.ToECDSAUnsafe(secret) // a hash is out of the curve's range once in 2^127
+	return crypto.ToECDSAUnsafe(common.BigToHash(u.secret()).Bytes())
 }
 
 // Address derives the user's address, which is the same on both ledgers.
@@ -52,18 +54,27 @@ func keylessAddress(purpose string, n int) common.Address {
 	return common.BytesToAddress(crypto.Keccak256([]byte("trestle-lab "+purpose), []byte{byte(n)}))
 }
 
-// addressesOf derives addresses on every core, since each costs a curve multiplication.
+// addressesOf derives the addresses of users in ascending order. Keys are consecutive, so a public key is that of its
+// run's first user plus a small multiple of the generator. That addition takes a hundredth of the time of a multiplication.
 func addressesOf(users []User) []common.Address {
-	addresses := make([]common.Address, len(users))
-	workers := runtime.GOMAXPROCS(0)
-	var wg sync.WaitGroup
-	for first := range workers {
-		wg.Go(func() {
-			for i := first; i < len(users); i += workers {
-				addresses[i] = users[i].Address()
-			}
-		})
+	const run = 1 << 10
+	generator, _ := secp256k1.Generators()
+	multiples := make([]secp256k1.G1Jac, run)
+	for i := 1; i < run; i++ {
+		multiples[i].Set(&multiples[i-1]).AddAssign(&generator)
 	}
-	wg.Wait()
+	points := make([]secp256k1.G1Jac, len(users))
+	var first secp256k1.G1Jac
+	for i, user := range users {
+		if i == 0 || user/run != users[i-1]/run {
+			first.ScalarMultiplication(&generator, (user / run * run).secret())
+		}
+		points[i].Set(&first).AddAssign(&multiples[user%run])
+	}
+	addresses := make([]common.Address, len(users))
+	for i, point := range secp256k1.BatchJacobianToAffineG1(points) {
+		key := point.RawBytes()
+		addresses[i] = common.BytesToAddress(crypto.Keccak256(key[:]))
+	}
 	return addresses
 }
