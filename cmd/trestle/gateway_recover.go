@@ -21,7 +21,7 @@ func recoverCommand() *cobra.Command {
 		Long: "It shuts out the batches that a lost database may have signed, and reads back which payments were made, so that a request " +
 			"which is sent again is not paid again. Run it after every restore. Replicas may be running, and answer 503 until it has finished. " +
 			"It sends one small transaction on each ledger, and can be interrupted and run again. " +
-			"With --route it leaves the other routes as they are, and cannot tell which lost keys those have paid. See docs/runbooks/gateway-recovery.md.",
+			"With --route it leaves the other routes as they are, and new keys wait while one of those has lost data. See docs/runbooks/gateway-recovery.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if cancelPath != "" {
@@ -36,6 +36,7 @@ func recoverCommand() *cobra.Command {
 	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose IDs or idempotency keys are in this `file`, one on each line; a key names only the company's own")
 	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
 	command.Flags().BoolVar(&options.OpenLimits, "open-limits", false, "let API keys with daily limits go on today, although what they have spent may be lost")
+	command.Flags().BoolVar(&options.KeysKeepRoutes, "keys-keep-routes", false, "take new keys although another route is not recovered, on your word that no key comes again for another route")
 	registerNewSince(command.Flags(), &options.NewSince, "what is queued or still to come")
 	return command
 }

@@ -1,18 +1,36 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/store -run TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered
 
-# A key that the database has lost can pay again on another route
+# A key that the database has lost could pay again on another route
 
-A key pays on Brindle, and the database is then restored from an earlier snapshot. Brindle's ledgers show the loss, so that route answers 503. Cedar was idle since the snapshot, or has been recovered alone, so it is open.
-If the caller now sends the key with `"route": "cedar"`, it is paid again, where it should get a conflict. Until Brindle is recovered, the daily limits on Cedar also lack what was lost.
+A key paid on Brindle, and the database was then restored from an earlier snapshot. Brindle's ledgers showed the loss, so that route answered 503. Cedar had been idle since the snapshot, or had been recovered alone, so it was open.
+A caller that sent the key with `"route": "cedar"` was paid again, where it should have got a conflict.
 
-It needs a caller that changes a request under its key. It does not happen while the database itself shows the loss, as a dump or a copied SQLite file does, or if a replica has kept running.
+**Cause.** Nothing that Cedar could read recorded that the database had moved on, and nothing recorded that a loss was unread.
+
+**Fix.** Both facts are now recorded.
+
+- With several routes, a route that has accepted a key sends a link on the home ledger within one block and a second. A batch of deposits is such a link, so a busy route pays nothing more, and neither does an idle one. After two minutes without a link, the route takes no new keys.
+- Before a replica opens a route, it compares *every* route's chain on the home ledger with the database, whichever routes it serves. It asks no other destination.
+- A loss puts a row in `gateway_losses`, which that route's recovery deletes. While there is one, no route takes a new key. The others still send, follow, and answer repeats.
+- A loss is believed if the home ledger, a receipt or the database itself shows it, or a destination when a starting replica first compares with it. A destination that changes its word later stops only its own route.
+
+`TestALostKeyPaysOnNoOtherRouteWhileItsOwnIsDown` in `lab/e2e` plays it with an instant payment, a disk that goes back, and a frozen Brindle.
 
 | Option | Why it was not built |
 | --- | --- |
-| Refuse new keys on all routes while any needs a recovery | One destination that lies about the treasury's last batch would stop every route until an operator came. And a route whose ledger is down shows no loss, which is just when a caller would try another |
-| Also refuse them while any route has yet to compare the database with its ledger | That closes it, but a ledger that is dead at start-up then stops all routes |
-| Let only a sign on the home ledger stop all routes | It misses a loss of payouts alone, and a route whose own process is down. It would also stop again a route that had just been recovered alone |
-| Have every route send an empty batch after any route has accepted a key | Each would then see the loss on its own ledger, so this is the one to build. It costs an idle route a transaction a second, so it needs a cheaper form first |
+| Refuse new keys on all routes while any needs a recovery | One destination that lies would stop every route, and one that is down shows no loss |
+| Refuse them while any route has yet to compare with its destination | A ledger that is dead at start-up would stop all routes |
+| Every route sends an empty batch on its own destination after any has accepted a key | It costs an idle route a transaction a second, and misses a route whose process or ledger was down meanwhile |
 
-**Until then,** never change a request's `route` under its key, and recover all routes together when their ledgers are up.
+## What cannot be had
+
+**1. A loss of only the last seconds, while the route's destination is out of reach.** Take two histories, in both of which all replicas die and Brindle then cannot be read.
+In the first, nothing is lost. In the second, an instant payment is accepted, paid on Brindle, and lost, all between two blocks of the home ledger, with nothing of it left in a mempool there.
+The database, the home ledger and Cedar are the same in both. If Cedar takes new keys, it takes that one in the second history. If it does not, a dead Brindle stops it in the first.
+The only way out is to send nothing on a destination before a home block has recorded it, which takes 12 s, where an instant payment is promised in 2 s.
+So the gap is a copy whose *every* lost key is under about 25 s old: 13 s until the link is sealed, and a block. It closes as soon as Brindle answers.
+
+**2. New keys on Cedar, after a loss, while Brindle stays down.** Cedar must then tell Brindle's lost keys from new ones, so some bytes of each key must be on a ledger that it can read.
+Eight bytes cost 320 gas on the home ledger, where a whole release costs 484, and at 1,300 a second they would add 5,000,000 gas to blocks that are at their target. The last seconds would still be missing.
+Lost data is beyond the fault model, so the gateway stops new keys and names the route. `recover --keys-keep-routes` takes the operator's word in place of Brindle's.

@@ -114,6 +114,19 @@ func (c *Reader) LastLink(ctx context.Context, side protocol.Side, sender common
 	return at.LastLink(ctx, sender)
 }
 
+// LastLinkAt is LastLink for the chain that another route's end keeps on the same ledger.
+func (c *Reader) LastLinkAt(ctx context.Context, side protocol.Side, end, sender common.Address) (ChainEnd, error) {
+	at, err := c.Ledgers[side].LookCurrent(ctx)
+	if err != nil {
+		return ChainEnd{}, err
+	}
+	references, err := bridge.View(ctx, at.RPC, end, at.Head.Hash, bridge.Endpoint.PackReferences(), bridge.Endpoint.UnpackReferences)
+	if err != nil {
+		return ChainEnd{}, at.Named(err)
+	}
+	return at.lastLinkIn(ctx, references, sender)
+}
+
 // NewestBlockTime returns the timestamp of the block at which LastLink would read.
 func (c *Reader) NewestBlockTime(ctx context.Context, side protocol.Side) (time.Time, error) {
 	at, err := c.Ledgers[side].LookCurrent(ctx)
@@ -145,9 +158,13 @@ func (v *View) LastLink(ctx context.Context, sender common.Address) (ChainEnd, e
 		if err != nil {
 			return ChainEnd{}, err
 		}
-		last, err := bridge.View(ctx, v.RPC, state.Contracts.References, v.Head.Hash, bridge.References.PackLastLink(sender), bridge.References.UnpackLastLink)
-		return ChainEnd{last.Hash, last.BlockNumber}, v.Named(err)
+		return v.lastLinkIn(ctx, state.Contracts.References, sender)
 	})
+}
+
+func (v *View) lastLinkIn(ctx context.Context, references, sender common.Address) (ChainEnd, error) {
+	last, err := bridge.View(ctx, v.RPC, references, v.Head.Hash, bridge.References.PackLastLink(sender), bridge.References.UnpackLastLink)
+	return ChainEnd{last.Hash, last.BlockNumber}, v.Named(err)
 }
 
 // LinksBack reads a sender's chain back from a final link to the first, with the payments of each. It yields the links

@@ -106,7 +106,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 // serve lets the route's requests through once the database has been compared with its ledgers, and keeps its backlog current.
 func (w *Worker) serve(ctx context.Context, route *intake.Route) {
 	err := await(ctx, w.Log, store.ErrStale, func() error {
-		if err := route.Verify(ctx); err != nil {
+		if err := cmp.Or(treasury.CheckHome(ctx, w.Bridge, route.Store.DB), route.Verify(ctx)); err != nil {
 			return w.database.set(err)
 		}
 		return nil

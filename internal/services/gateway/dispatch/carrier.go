@@ -55,7 +55,7 @@ type Releaser interface {
 	OnUnpaid(release func(batch int64, unpaid []int64))
 }
 
-// Witness is the Carrier whose links vouch for the database.
+// Witness is a Carrier whose links vouch for the database.
 type Witness interface {
 	// EmptyBatch plans a linked batch without members, and counts the earlier ones that are in no block. It is called from any
 	// goroutine, and so is Carry for that batch.

@@ -91,6 +91,8 @@ func (l *leader) start(ctx context.Context) error {
 			}
 			if witness, is := carrier.(Witness); is && carrier.Queues()[0].Source() == store.Witness {
 				l.tasks.Go(func() { l.keepWitnessed(ctx, witness) })
+			} else if is {
+				l.tasks.Go(func() { l.keepLinkedAtHome(ctx, witness) })
 			}
 			l.sealFor(ctx, carrier)
 		})

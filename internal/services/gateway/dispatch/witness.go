@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -34,16 +35,39 @@ func (l *leader) keepWitnessed(term context.Context, witness Witness) {
 		if err != nil || waiting >= mostLinksWaiting || !isUrgent && waiting > 0 || !hasNotes && lack.Unlinked == 0 && time.Since(sealedAt) < lack.Held {
 			return err
 		}
-		sealed, err := l.term.Seal(ctx, []store.Batch{empty}, nil)
-		switch {
-		case err == nil:
+		sealed, err := l.sealEmpty(ctx, term, empty)
+		if len(sealed) > 0 {
 			sealedAt, wasFull = time.Now(), sealed[0].IsFull()
-			l.take(term, false, sealed...)
-		case errors.Is(err, store.ErrChanged): // Another batch has taken its place.
-			return nil
-		case !errors.Is(err, store.ErrStale):
-			l.end(fmt.Errorf("seal an empty batch: %w", err)) // The commit may have happened.
 		}
 		return err
 	})
+}
+
+// keepLinkedAtHome seals an empty batch on the home ledger, where the other routes look, when a block has passed without a batch of deposits.
+func (l *leader) keepLinkedAtHome(term context.Context, witness Witness) {
+	repeat(term, l.options.Log.With("task", "link at home"), linkAfter/2, func(ctx context.Context) error {
+		_, blockTime := l.tracker.Pace(protocol.Ashgrove)
+		if age, err := l.options.Store.UnlinkedAtHome(ctx); err != nil || age < min(blockTime, maxTimedBlock)+linkAfter {
+			return err
+		}
+		empty, waiting, err := witness.EmptyBatch(ctx)
+		if err == nil && waiting == 0 {
+			_, err = l.sealEmpty(ctx, term, empty)
+		}
+		return err
+	})
+}
+
+// sealEmpty returns no batch and no error if another batch has taken its place.
+func (l *leader) sealEmpty(ctx, term context.Context, empty store.Batch) ([]store.Batch, error) {
+	sealed, err := l.term.Seal(ctx, []store.Batch{empty}, nil)
+	switch {
+	case err == nil:
+		l.take(term, false, sealed...)
+	case errors.Is(err, store.ErrChanged):
+		return nil, nil
+	case !errors.Is(err, store.ErrStale):
+		l.end(fmt.Errorf("seal an empty batch: %w", err)) // The commit may have happened.
+	}
+	return sealed, err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/protocol"
 )
 
@@ -30,6 +32,8 @@ type Config struct {
 	PayQueued bool
 	// OpenLimits lets API keys with daily limits go on at once. Otherwise they make no new payment until midnight UTC.
 	OpenLimits bool
+	// KeysKeepRoutes is the operator's word that no key comes again for another route. Otherwise new keys wait until every loss is read.
+	KeysKeepRoutes bool
 	// NewSince is the operator's word that no request which is queued, or still to come, was sent before that time, as in client.Order.
 	// It lifts no doubt from a payment that was accepted earlier.
 	NewSince time.Time
@@ -47,6 +51,9 @@ func Run(ctx context.Context, routes ...Config) error {
 		printing.Lock()
 		defer printing.Unlock()
 		fmt.Fprintf(routes[0].Out, format+"\n", args...)
+	}
+	if err := treasury.CheckHome(ctx, routes[0].Client, routes[0].Store.DB); err != nil { // The cuts will hide what it shows.
+		return err
 	}
 	var all []*route
 	for _, config := range routes {
@@ -80,6 +87,18 @@ func Run(ctx context.Context, routes ...Config) error {
 		return errors.New("another recovery of this database is running, or has just finished")
 	} else if err != nil {
 		return err
+	}
+	if routes[0].KeysKeepRoutes {
+		if err := routes[0].Store.OverlookLosses(ctx); err != nil {
+			return err
+		}
+	}
+	if unread, err := routes[0].Store.UnreadLosses(ctx); err != nil {
+		return err
+	} else if len(unread) > 0 {
+		say("New keys wait until you have also recovered %s, which may have paid them. If no caller changes a request's route, --keys-keep-routes lifts that.",
+			strings.Join(unread, " and "))
+		return nil
 	}
 	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body, unless it was refused.")
 	if !routes[0].OpenLimits {

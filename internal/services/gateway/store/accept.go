@@ -168,6 +168,10 @@ func (t *session) decide(c *candidate, d *decision) error {
 	}
 	if isLost := t.recognise(c, d.made) || d.notes.recall(c); !isLost {
 		c.Refusal = cmp.Or(d.refusals.check(c), t.checkOldKeys(c.Payment, d.oldKeys, c.Refusal))
+		if len(d.losses) > 0 && !c.IsRefill { // SECURITY: even a refusal could be for a key that another route has paid.
+			c.answer.Err = ErrLossUnread
+			return nil
+		}
 	}
 	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 		c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.

@@ -157,7 +157,7 @@ func (t *session) takeIn(arrivals []arrival) error {
 // noteArrival asks for a link of the Witness after it.
 func (s *state) noteArrival(a *arrival) {
 	if len(a.refused) > 0 || slices.ContainsFunc(a.newcomers, func(n newcomer) bool { return !n.IsRefill }) {
-		s.Unwitnessed.Since = cmp.Or(s.Unwitnessed.Since, a.created)
+		s.Unwitnessed.note(a.created)
 	}
 }
 

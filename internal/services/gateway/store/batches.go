@@ -54,10 +54,10 @@ func (t *session) seal(b *Batch, isLogged bool) error {
 		// A link is known by the batch that follows it. A ledger's last link thus stays known after its own batch is pruned.
 		link = short(b.Link.Previous[:])
 		t.setChainEnd(b.Queue.Source(), b.Link.Hash())
-		if b.Queue.Source() == Witness {
-			if err := t.noteLink(t.state.LastBatch+1, b); err != nil {
-				return err
-			}
+		if b.Queue.Source() != Witness {
+			t.state.Unwitnessed.AtHome = 0
+		} else if err := t.noteLink(t.state.LastBatch+1, b); err != nil {
+			return err
 		}
 	}
 	t.state.LastBatch++

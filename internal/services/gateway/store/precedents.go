@@ -18,6 +18,7 @@ type precedents struct {
 	allowances allowances
 	// ofFirstRoute has the keys that route 0 has yet to give their spares.
 	ofFirstRoute map[int64]bool
+	losses       map[int64]bool // by route
 
 	// These are empty unless the route has had a recovery, or was upgraded from schema 2.
 	made, oldKeys foundByTag
@@ -30,6 +31,7 @@ type precedents struct {
 func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	earlier := &precedents{
 		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
+		losses: map[int64]bool{},
 	}
 	var ids, claims []int64
 	for _, c := range candidates {
@@ -44,6 +46,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	t.queueSpares(earlier.spares, ids)
 	t.queueRefusals(earlier.refusals, ids)
 	t.queueSpending(day, earlier.allowances)
+	t.queueLosses(earlier.losses)
 	if len(claims) > 0 {
 		t.queuePayments(&withClaims, "claim = ANY($1) AND claim <> 0", claims)
 		t.queueSet(earlier.isHeld, "SELECT claim FROM gateway_holds WHERE claim = ANY($1)", claims)

@@ -63,7 +63,11 @@ func (t *session) backlog(arrivals []arrival) (Backlog, error) {
 			}
 		}
 	}
-	backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: t.lack().Unlinked > mostUnlinked}
+	atHome, err := t.unlinkedAtHome(mostUnlinked)
+	if err != nil {
+		return Backlog{}, err
+	}
+	backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: max(t.lack().Unlinked, atHome) > mostUnlinked}
 	if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 		backlog.Leader = held.Replica
 	}

@@ -26,8 +26,8 @@ type Recovery struct {
 }
 
 // ExpectLink takes in the last link that a ledger has run. It marks the database as stale, for some reason, unless it knows the link.
-// It returns ErrStale if the database is stale.
-func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.ChainEnd, why string) error {
+// It returns ErrStale if the database is stale. Unless the ledger is believed, the other routes go on taking new keys.
+func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.ChainEnd, why string, isBelieved bool) error {
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
@@ -44,7 +44,9 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.C
 		err = s.write(ctx, func(t *session) error {
 			err := check(t) // A recovery may have ended meanwhile.
 			if err == nil && isUnknown {
-				t.state.Stale = why
+				if t.state.Stale = why; isBelieved {
+					t.markLost(why)
+				}
 				stale = t.state.checkFresh()
 			}
 			return err
@@ -119,6 +121,7 @@ func (db *DB) CloseLimits(ctx context.Context, isClosed bool) error {
 	routes, err := db.views(ctx)
 	for i := 0; i < len(routes) && err == nil; i++ {
 		err = routes[i].write(ctx, func(t *session) error {
+			t.state.Unwitnessed.AtHome = cmp.Or(t.state.Unwitnessed.AtHome, t.now) // A copy from before a recovery does not judge that route's links.
 			if t.state.ClosedDay = 0; isClosed {
 				t.state.ClosedDay = dayOf(t.now)
 			}
@@ -140,6 +143,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 		}
 		t.state.RecoveredAt = t.now
 		clear(t.state.Recoveries[:])
+		t.exec("DELETE FROM gateway_losses WHERE route = $1", s.number)
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
 		t.state.Stale, t.state.Receipts = "", receipts{Floor: max(t.now, t.version)}

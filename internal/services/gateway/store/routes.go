@@ -22,7 +22,7 @@ import (
 
 var (
 	// sharedTables hold what spans routes: their list, the keys, the limits, the order of events, and the webhooks.
-	sharedTables = regexp.MustCompile(`\bgateway_(routes|spare_keys|refusals|spending|last_events|webhooks|feeds|aside)`)
+	sharedTables = regexp.MustCompile(`\bgateway_(routes|losses|spare_keys|refusals|spending|last_events|webhooks|feeds|aside)`)
 	anyTable     = regexp.MustCompile(`\bgateway_\w+`)
 )
 
@@ -36,6 +36,7 @@ type listing struct {
 	Name     string
 	IsFirst  bool
 	Treasury common.Address
+	Vault    common.Address
 	// Tokens says which route it is, since its name can change. A move of the bridge keeps the tokens.
 	Tokens string
 }
@@ -75,7 +76,7 @@ func (db *DB) view(number int64, route listing) *Store {
 
 func (db *DB) viewOf(route protocol.Route, treasury common.Address) *Store {
 	tokens := fmt.Sprintf("the tokens %v on chain %d and %v on chain %d", route.Ashgrove.Token, route.Ashgrove.ChainID, route.Brindle.Token, route.Brindle.ChainID)
-	s := db.view(0, listing{route.Name, route.IsFirst, treasury, tokens})
+	s := db.view(0, listing{route.Name, route.IsFirst, treasury, route.Ashgrove.Bridge, tokens})
 	s.identity = fmt.Sprintf("the treasury %v, with %s", treasury, tokens)
 	return s
 }

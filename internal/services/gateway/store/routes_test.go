@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -106,7 +105,7 @@ func TestARouteThatNeedsARecoveryHoldsUpNoOther(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		cedar := f.route("cedar").lead(time.Minute)
 		f.deposits(1, 1)
-		f.is(f.MarkStale(f.Context(), "its ledger says so"), nil)
+		f.is(f.ExpectLink(f.Context(), Witness, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its destination says so", false), ErrStale)
 		cedar.pay(2, 2)
 		f.equal(ok(f.FindByKey(f.Context(), "", "2")).Status, payments.Succeeded)
 		f.equal(keysOf(f.listAll(Filter{Route: "cedar"})), []string{"2"})
@@ -129,17 +128,18 @@ func TestARecoveryOfOneRouteClosesTheLimitsOnAll(t *testing.T) {
 
 func TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered(t *testing.T) {
 	f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
-	f.route("cedar")
+	f.route("cedar").accept(deposit("known"))
 	restore := f.backUp()
 	f.pay(1, 1)
 	restore()
 	restarted := replicaOf(t, f.location)
-	f.is(restarted.MarkStale(t.Context(), "its ledger shows the lost batch"), nil)
-	var found error
-	if answers, err := restarted.route("cedar").Accept(t.Context(), []Submission{deposit("1")}); err == nil && answers[0].Err == nil {
-		found = errors.New("cedar has accepted the key")
-	}
-	knownbug.Expect(t, "lost-key-1", "cedar has accepted", found)
+	f.is(restarted.ExpectLink(t.Context(), protocol.Ashgrove, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its ledger shows the lost batch", true), ErrStale)
+	cedar := restarted.route("cedar")
+	answers := cedar.accept(deposit("1"), deposit("known"))
+	f.is(answers[0].Err, ErrLossUnread)
+	f.equal(answers[1].IsRepeat, true)
+	f.is(cedar.OverlookLosses(t.Context()), nil)
+	f.is(cedar.accept(deposit("1"))[0].Err, nil)
 }
 
 func TestEveryRouteNoticesARestore(t *testing.T) {

@@ -95,7 +95,7 @@ var migrations = [...]migration{
 	notesMigration,
 	lostOrphansMigration,
 	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, entryChainMigration, spendingMigration, feedsMigration,
-		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration),
+		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, lossesMigration),
 }
 
 // joined makes one migration of the changes of one release.
@@ -200,6 +200,9 @@ func (t *session) migrate() (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if t.state.Stale != "" {
+		t.markLost(t.state.Stale)
 	}
 	t.state.Schema, t.state.Identity = schemaVersion, cmp.Or(t.state.Identity, t.store.identity)
 	body, _ := json.Marshal(t.state)                   // A state always encodes.

@@ -105,6 +105,7 @@ func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do fu
 		}
 		if isOld = t.hasLost(); isOld {
 			t.state.Stale, t.state.Leases = wentBack, nil
+			t.markLost(wentBack)
 		} else if err := do(t); err != nil {
 			return err
 		}

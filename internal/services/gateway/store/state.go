@@ -187,7 +187,7 @@ func (s *Store) NeedsRecovery(ctx context.Context) (string, error) {
 	return reading(ctx, s, func(t *session) (string, error) { return t.state.Stale, nil })
 }
 
-// MarkStale records that the database has lost data. Only a recovery undoes that.
+// MarkStale stops one route until it is recovered. The others go on.
 func (s *Store) MarkStale(ctx context.Context, why string) error {
 	return s.write(ctx, func(t *session) error {
 		if t.state.Stale == "" {
@@ -197,11 +197,14 @@ func (s *Store) MarkStale(ctx context.Context, why string) error {
 	})
 }
 
-// MarkAllStale is MarkStale for every route, also those that this process does not serve.
+// MarkAllStale records that every route has lost data, also those that this process does not serve.
 func (db *DB) MarkAllStale(ctx context.Context, why string) error {
 	routes, err := db.views(ctx)
 	for i := 0; i < len(routes) && err == nil; i++ {
-		err = routes[i].MarkStale(ctx, why)
+		err = routes[i].write(ctx, func(t *session) error {
+			t.markLost(why)
+			return nil
+		})
 	}
 	return err
 }

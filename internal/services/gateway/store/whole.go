@@ -51,7 +51,7 @@ func (s *Store) checkOrigin(ctx context.Context) error {
 		return err
 	}
 	return s.write(ctx, func(t *session) error {
-		t.state.Stale = cmp.Or(t.state.Stale, isCopy)
+		t.markLost(isCopy)
 		t.exec("TRUNCATE gateway_origin") // It has no key, so DELETE fails if the table is published.
 		t.exec(setOrigin)
 		return nil

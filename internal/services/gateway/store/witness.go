@@ -24,7 +24,7 @@ var Ending = payments.Reason{
 }
 
 // ErrUnwitnessed refuses new payments once acceptances have gone without a link for mostUnlinked. A restore could lose all of those unnoticed.
-var ErrUnwitnessed = errors.New("the treasury has sent nothing on Brindle for two minutes; it needs gas there, a current node and a replica that leads")
+var ErrUnwitnessed = errors.New("the treasury has sent nothing for two minutes on Brindle, or with several routes on Ashgrove; it needs gas there, a current node and a replica that leads")
 
 const mostUnlinked = 2 * time.Minute
 
@@ -39,6 +39,8 @@ var witnessMigration = migration{
 type unwitnessed struct {
 	// Since is the time of the first commit that no sealed link follows, or 0.
 	Since int64 `json:",omitzero"`
+	// AtHome is the same for the links on the home ledger.
+	AtHome int64 `json:",omitzero"`
 	// HasEnds and HasRefusals say whether one of those has yet to be noted.
 	HasEnds, HasRefusals bool `json:",omitzero"`
 	// HeldSince is the earliest time in gateway_unwitnessed, or 0.
@@ -50,9 +52,9 @@ type unwitnessed struct {
 func (s *Store) RequireWitness() { s.needsWitness = true }
 
 // noteUnwitnessed asks for a link after this commit.
-func (t *session) noteUnwitnessed() {
-	t.state.Unwitnessed.Since = cmp.Or(t.state.Unwitnessed.Since, t.now)
-}
+func (t *session) noteUnwitnessed() { t.state.Unwitnessed.note(t.now) }
+
+func (u *unwitnessed) note(at int64) { u.Since, u.AtHome = cmp.Or(u.Since, at), cmp.Or(u.AtHome, at) }
 
 // holdEnds keeps back the failures and cancellations among some changes, and returns the others.
 func (t *session) holdEnds(changes []change) []change {
@@ -179,16 +181,17 @@ type Lack struct {
 	Held time.Duration
 }
 
-func (t *session) lack() Lack {
-	age := func(since int64) time.Duration {
-		if since == 0 || !t.store.needsWitness {
-			return 0
-		}
-		return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
+func (t *session) ageOf(since int64) time.Duration {
+	if since == 0 || !t.store.needsWitness {
+		return 0
 	}
+	return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
+}
+
+func (t *session) lack() Lack {
 	lacking := t.state.Unwitnessed
 	return Lack{
-		Unlinked: age(lacking.Since), HasEnds: (lacking.HasEnds || lacking.HasRefusals) && t.store.needsWitness, Held: age(lacking.HeldSince),
+		Unlinked: t.ageOf(lacking.Since), HasEnds: (lacking.HasEnds || lacking.HasRefusals) && t.store.needsWitness, Held: t.ageOf(lacking.HeldSince),
 		HasOrders: t.state.Unnoted != unnoted{},
 	}
 }

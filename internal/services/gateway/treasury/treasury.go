@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,11 +33,13 @@ type Config struct {
 type Treasury struct {
 	config  Config
 	metrics metrics
+	// hasCaughtUp means that this process has seen the destination agree with the database.
+	hasCaughtUp atomic.Bool
 }
 
 // New returns a Treasury that does nothing until Carriers or Watch is called.
 func New(config Config) *Treasury {
-	return &Treasury{config, newMetrics(config.Registry)}
+	return &Treasury{config: config, metrics: newMetrics(config.Registry)}
 }
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.

@@ -17,6 +17,7 @@ import (
 
 const (
 	checkEvery   = time.Second
+	othersEvery  = 10 * time.Second
 	catchUpEvery = 100 * time.Millisecond
 	releaseEvery = 200 * time.Millisecond
 	idleAfter    = 15 * time.Second
@@ -34,7 +35,34 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 	if err != nil {
 		return err
 	}
-	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last))
+	// A running process learns of a loss from its receipts. So a destination that changes its word afterwards stops only its own route.
+	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last), side != store.Witness || !t.hasCaughtUp.Load())
+}
+
+// CheckHome compares every route of the database with the home ledger, and marks those that have lost data. It asks no destination.
+func CheckHome(ctx context.Context, c *sending.Client, db *store.DB) error {
+	return checkHome(ctx, c, db, func(store.Neighbour) bool { return true })
+}
+
+func checkHome(ctx context.Context, c *sending.Client, db *store.DB, isDue func(store.Neighbour) bool) error {
+	routes, err := db.Neighbours(ctx)
+	if err != nil || len(routes) < 2 {
+		return err
+	}
+	for _, route := range routes {
+		if !isDue(route) {
+			continue
+		}
+		last, err := c.LastLinkAt(ctx, protocol.Ashgrove, route.Vault, route.Treasury)
+		if err == nil {
+			why := fmt.Sprintf("it lacks the treasury's batch in %s block %d", c.Config().Deployment.Name(protocol.Ashgrove), last.Block)
+			err = route.ExpectLink(ctx, protocol.Ashgrove, last, why, true)
+		}
+		if err != nil && !errors.Is(err, store.ErrStale) {
+			return fmt.Errorf("compare the route %s with the home ledger: %w", route.Name, err)
+		}
+	}
+	return nil
 }
 
 func (t *Treasury) releaseEnds(ctx context.Context) error {
@@ -67,6 +95,7 @@ func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
 			err = t.check(ctx, store.Witness)
 		}
 		if errors.Is(err, store.ErrStale) || err == nil && !newest.Before(began) {
+			t.hasCaughtUp.Store(true)
 			stop()
 		} else if err == nil && time.Since(idleSince) >= idleAfter {
 			err = t.config.Client.MakeBlock(ctx, t.config.Key, store.Witness)
@@ -81,6 +110,11 @@ func (t *Treasury) Watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { repeat(ctx, t.config.Log.With("task", "ends"), releaseEvery, t.releaseEnds) })
+	tasks.Go(func() {
+		repeat(ctx, t.config.Log.With("task", "check other routes"), othersEvery, func(ctx context.Context) error {
+			return checkHome(ctx, t.config.Client, t.config.Store.DB, func(route store.Neighbour) bool { return !route.IsServed })
+		})
+	})
 	for _, side := range protocol.Sides {
 		log := t.config.Log.With("task", "check", "ledger", side.Title())
 		tasks.Go(func() { repeat(ctx, log, checkEvery, func(ctx context.Context) error { return t.check(ctx, side) }) })
