@@ -11,24 +11,26 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// Speed says how a payment reaches Brindle.
+// Speed says how a deposit reaches its destination.
 type Speed string
 
 // The speeds.
 const (
 	Standard Speed = "standard" // across the bridge
 	Fast     Speed = "fast"     // the same, but a filler may pay the recipient at once, for a fee
-	Instant  Speed = "instant"  // from the company's float on Brindle
+	Instant  Speed = "instant"  // from the company's float on the destination
 )
 
 // Request asks for one payment. It has either a Recipient and an Amount, which the treasury pays, or a customer's Order.
 type Request struct {
 	// Route names the destination ledger of a deposit, or the source of a payout. If it is empty, it is the network's first.
 	Route     string             `json:"route,omitempty"`
-	Direction protocol.Direction `json:"direction,omitempty" enum:"deposits,payouts"` // deposits, if it is empty
+	Direction protocol.Direction `json:"direction,omitempty" enum:"deposits,payouts"` // deposits, if it and Onward are empty
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
 	Speed     Speed              `json:"speed,omitempty" enum:"standard,fast,instant"`
+	// Onward names another route. The treasury's tokens are then burned on Route, and the recipient is paid on that route's destination.
+	Onward string `json:"onward,omitempty"`
 	// InstantOnly has an instant payment wait for as long as the float is short. Otherwise it goes as a deposit after ten seconds.
 	InstantOnly bool `json:"instant_only,omitempty"`
 	// FillFeeBps is the ten-thousandths of a fast payment that its filler keeps. Zero means 5.
@@ -65,7 +67,7 @@ const (
 // A payment ends with one of these, which never changes.
 const (
 	Succeeded Status = "succeeded"
-	Refunded  Status = "refunded"  // Brindle did not mint it, and the sender has the money back
+	Refunded  Status = "refunded"  // it was not minted, and the sender has the dollars on the home ledger
 	Voided    Status = "voided"    // a repair of the bridge cancelled it
 	Failed    Status = "failed"    // no ledger has paid it, or ever will
 	Cancelled Status = "cancelled" // the same, because the company asked
@@ -88,7 +90,7 @@ type Tx struct {
 	Block uint64      `json:"block"`
 }
 
-// Fill is a filler's payment to a recipient, on Brindle.
+// Fill is a filler's payment to a recipient, on the destination.
 type Fill struct {
 	Filler   common.Address  `json:"filler"`
 	Fee      protocol.Amount `json:"fee"`
@@ -96,6 +98,12 @@ type Fill struct {
 	Tx       Tx              `json:"tx"`
 	// Final means that only a reorg which is deeper than a lane waits can undo it.
 	Final bool `json:"final"`
+}
+
+// SecondLeg is the deposit that carries an onward payment from the home ledger to its last one.
+type SecondLeg struct {
+	Transfer transfer.ID `json:"transfer"`
+	Source   Tx          `json:"source"`
 }
 
 // Progress is the part of a payment that changes.
@@ -106,10 +114,16 @@ type Progress struct {
 	Transfer    transfer.ID `json:"transfer,omitzero"`
 	Source      Tx          `json:"source,omitzero"`
 	Destination Tx          `json:"destination,omitzero"` // for a refunded payment, the refund's
+	// SecondLeg is set once an onward payment has gone on. Destination is then on its last ledger, unless it comes back.
+	SecondLeg SecondLeg `json:"second_leg,omitzero"`
+	// FeePaid is what the ledger shows that an order's sender paid to the treasury, in the Source transaction.
+	FeePaid protocol.Amount `json:"fee_paid,omitzero"`
 	// Fill is set once a filler has paid the recipient of a fast payment.
 	Fill Fill `json:"fill,omitzero"`
 	// PaidOut is set in a wind-down, when less than the amount was paid.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
+	// UnreadUntil is the block of the home ledger by which the gateway could read an onward payment's last ledger again, after it could not.
+	UnreadUntil uint64 `json:"-"`
 	// AsOf names the blocks at which the gateway saw this.
 	AsOf transfer.AsOf `json:"as_of,omitzero"`
 }
@@ -127,6 +141,11 @@ type Payment struct {
 	Sender         common.Address     `json:"sender"`
 	Recipient      common.Address     `json:"recipient"`
 	Amount         protocol.Amount    `json:"amount"`
+	// Onward is the route on whose destination the recipient is paid, and RefundTo who gets the dollars if it cannot go on.
+	Onward   string         `json:"onward,omitempty"`
+	RefundTo common.Address `json:"refund_to,omitzero"`
+	// Fee is what an order offers to the treasury, on top of the Amount. Count FeePaid as revenue.
+	Fee protocol.Amount `json:"fee,omitzero"`
 	// Ref is the sender's reference on the ledger. A payment from the treasury may have none while it is queued.
 	Ref             common.Hash       `json:"ref,omitzero"`
 	LedgerReference string            `json:"ledger_reference,omitempty"`

@@ -28,15 +28,33 @@ type secondLeg struct {
 
 // journeys joins the two legs of each onward transfer, on the surviving branches.
 type journeys struct {
-	routes  []*verdict
-	unused  map[secondLeg][]*transfer
-	reading Onward
-	delays  []Seconds
+	routes []*verdict
+	unused map[secondLeg][]*transfer
+	// left has what became of each transfer that has left a Forwarder.
+	left map[heldBy]standing
+}
+
+// heldBy names a transfer in a Forwarder by the delivery that put it there.
+type heldBy struct {
+	forwarder common.Address
+	tx        common.Hash
+	place
+}
+
+// standing is how far a transfer has come on the surviving branches.
+type standing struct {
+	secondLeg string // the ID of an onward transfer's deposit
+
+	// These are zero until it has ended.
+	status  string // as a gateway should report it
+	endedIn *block
+	endedBy *common.Hash
+	endedOn *side
 }
 
 // joinOnward adds what it finds to the verdict of the route on which the transfer began.
-func joinOnward(routes []*verdict) Onward {
-	j := &journeys{routes: routes, unused: map[secondLeg][]*transfer{}}
+func joinOnward(routes []*verdict) *journeys {
+	j := &journeys{routes: routes, unused: map[secondLeg][]*transfer{}, left: map[heldBy]standing{}}
 	for route, v := range routes {
 		for _, outbox := range v.sides[protocol.Ashgrove].outbox {
 			for _, t := range outbox {
@@ -50,22 +68,14 @@ func joinOnward(routes []*verdict) Onward {
 	for _, v := range routes {
 		j.follow(v)
 	}
-	spread := spreadOf(j.delays)
-	j.reading.FromSubmitP50, j.reading.FromSubmitP99 = spread.P50, spread.P99
-	return j.reading
-}
-
-// heldBy names a transfer in the Forwarder by the delivery that put it there.
-type heldBy struct {
-	tx common.Hash
-	place
+	return j
 }
 
 func (j *journeys) follow(first *verdict) {
-	home, ends := first.sides[protocol.Ashgrove], map[heldBy]*block{}
+	home := first.sides[protocol.Ashgrove]
 	for b := home.tip; b != nil; b = b.parent {
 		for _, d := range b.departures {
-			ends[heldBy{*d.held.tx, d.place}] = j.endOf(first, b, d)
+			j.left[heldBy{home.contracts.Forwarder, *d.held.tx, d.place}] = j.afterLeaving(first, b, d)
 		}
 	}
 	for leg, extra := range j.unused {
@@ -73,54 +83,95 @@ func (j *journeys) follow(first *verdict) {
 			first.report(OnwardTwice, extra[0].queuedIn.published, fmt.Sprintf("the Forwarder made an onward %s beyond what it held", leg.terms), &leg.tx)
 		}
 	}
-	for _, outbox := range first.sides[protocol.Brindle].outbox {
-		for _, t := range outbox {
-			if t.entry.isOnward {
-				j.count(first, t, ends)
-			}
-		}
-	}
 }
 
-// endOf returns the block in which a transfer that left the Forwarder ended, or nil.
-func (j *journeys) endOf(first *verdict, left *block, d departure) *block {
-	if d.isReturned {
-		return left
-	}
+func (j *journeys) afterLeaving(first *verdict, left *block, d departure) standing {
 	home := first.sides[protocol.Ashgrove]
+	if d.isReturned {
+		return standing{status: "refunded", endedIn: left, endedBy: d.tx, endedOn: home}
+	}
 	leg := secondLeg{home.routeOf(d.detail), *d.tx, home.contracts.Forwarder, terms{deposit, d.sender, d.recipient, d.amount}}
 	if len(j.unused[leg]) == 0 {
 		first.report(OnwardLost, left.published, fmt.Sprintf("an onward %s left the Forwarder in block %d, and its route has no such deposit", d.terms, left.number), d.tx)
-		return nil
+		return standing{}
 	}
-	second := j.unused[leg][0]
-	if j.unused[leg] = j.unused[leg][1:]; second.ending() == nil {
-		return nil
-	}
-	return second.ending().in
+	second, last := j.unused[leg][0], j.routes[leg.route]
+	j.unused[leg] = j.unused[leg][1:]
+	outcome := last.crossing(protocol.Ashgrove, second)
+	outcome.secondLeg = idOf(last.played, protocol.Ashgrove, second.entry.place)
+	return outcome
 }
 
-func (j *journeys) count(first *verdict, t *transfer, ends map[heldBy]*block) {
-	home := first.sides[protocol.Ashgrove]
-	var end *block
-	if leg := t.ending(); leg != nil && leg.outcome == credited && leg.payee == home.contracts.Forwarder {
-		end = ends[heldBy{*leg.tx, leg.place}]
-	} else if leg != nil {
-		end = leg.in
+// idOf returns the ID of the transfer at a place in one of a route's outboxes.
+func idOf(route *scenario.Scenario, source protocol.Side, at place) string {
+	if route.Route() > 0 {
+		return fmt.Sprintf("%s/%s/%s", route.RouteName(), source.Outbound(), at)
 	}
-	j.reading.Count++
-	wait := never
-	if end != nil {
-		j.reading.Ended++
-		wait = Seconds(end.published.Sub(t.submitted).Seconds())
-	} else if last := home.routeOf(t.entry.detail); t.ending() != nil && last < len(j.routes) {
-		// An unended first leg is its own route's finding.
+	return fmt.Sprintf("%s/%s", source.Outbound(), at)
+}
+
+// crossing is the outcome of a transfer on its own route.
+func (r *replay) crossing(source protocol.Side, t *transfer) standing {
+	end := t.ending()
+	if end == nil {
+		return standing{}
+	}
+	outcome := standing{status: "succeeded", endedIn: end.in, endedBy: end.tx, endedOn: r.sides[source.Other()]}
+	if end.kind == refund {
+		outcome.status, outcome.endedOn = "refunded", r.sides[source]
+	}
+	if end.outcome == parked {
+		outcome.status = "owed"
+	}
+	return outcome
+}
+
+// outcome follows a transfer of a route over all its legs.
+func (j *journeys) outcome(first *replay, source protocol.Side, t *transfer) standing {
+	outcome, forwarder := first.crossing(source, t), first.sides[protocol.Ashgrove].contracts.Forwarder
+	if outcome.status != "succeeded" || !t.entry.isOnward {
+		return outcome
+	} else if leg := t.ending(); leg.payee == forwarder {
+		return j.left[heldBy{forwarder, *leg.tx, leg.place}]
+	}
+	outcome.status = "refunded" // The token has refused the Forwarder.
+	return outcome
+}
+
+// read counts and times the transfers, once each route has been judged.
+func (j *journeys) read() (reading Onward) {
+	var delays []Seconds
+	for _, first := range j.routes {
+		for _, outbox := range first.sides[protocol.Brindle].outbox {
+			for _, t := range outbox {
+				if !t.entry.isOnward {
+					continue
+				}
+				reading.Count++
+				wait := never
+				if end := j.outcome(first.replay, protocol.Brindle, t).endedIn; end != nil {
+					reading.Ended++
+					wait = Seconds(end.published.Sub(t.submitted).Seconds())
+				} else {
+					j.noteUnended(first, t)
+				}
+				if !t.submitted.IsZero() {
+					delays = append(delays, wait)
+				}
+			}
+		}
+	}
+	spread := spreadOf(delays)
+	reading.FromSubmitP50, reading.FromSubmitP99 = spread.P50, spread.P99
+	return reading
+}
+
+// noteUnended leaves an unended first leg to its own route's verdict.
+func (j *journeys) noteUnended(first *verdict, t *transfer) {
+	if last := first.sides[protocol.Ashgrove].routeOf(t.entry.detail); t.ending() != nil && last < len(j.routes) {
 		if first.Drained = false; mustDrain(first.played) && mustDrain(j.routes[last].played) {
 			first.report(NotDrained, t.queuedIn.published, fmt.Sprintf("an onward %s had not ended when the run did", t.entry.terms), t.tx())
 		}
-	}
-	if !t.submitted.IsZero() {
-		j.delays = append(j.delays, wait)
 	}
 }
 

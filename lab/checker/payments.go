@@ -52,19 +52,16 @@ type cashier struct {
 	paired map[*record.Sent]*payment
 	// mayWait says that the run may end with payments still on their way.
 	mayWait bool
-	// idPrefix begins the IDs of the route's transfers.
-	idPrefix string
+	played  *scenario.Scenario
+	onward  *journeys
 
 	counts           Payments
 	byMinute         []paymentDelays
 	toBlockByAccount map[int][]Seconds
 }
 
-func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
-	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent), toBlockByAccount: map[int][]Seconds{}}
-	if route := schedule.Scenario; route.Route() > 0 {
-		c.idPrefix = route.RouteName() + "/"
-	}
+func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record, onward *journeys) *cashier {
+	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent), toBlockByAccount: map[int][]Seconds{}, played: schedule.Scenario, onward: onward}
 	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || mayWait(schedule.Scenario)
 	for _, transfers := range schedule.Transfers {
 		for _, t := range transfers {
@@ -83,12 +80,7 @@ type fate struct {
 	payment  *payment      // nil if it is in no surviving block
 	first    *block        // that held the payment, on any branch
 	transfer *transfer     // nil for an instant payment too
-
-	// These are zero until it has ended.
-	status  string // as the gateway should report it
-	endedIn *block
-	endedBy *common.Hash
-	endedOn protocol.Side
+	standing
 }
 
 func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
@@ -98,19 +90,11 @@ func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
 	}
 	f.first = c.till[f.payment.order].firstBlock(f.payment)
 	if sent.Instant {
-		f.status, f.endedIn, f.endedBy, f.endedOn = "succeeded", f.payment.in, f.payment.tx, protocol.Brindle
+		f.status, f.endedIn, f.endedBy, f.endedOn = "succeeded", f.payment.in, f.payment.tx, c.sides[protocol.Brindle]
 		return f
 	}
 	f.transfer = c.sides[chain].at(f.payment.place)
-	if end := f.transfer.ending(); end != nil {
-		f.status, f.endedIn, f.endedBy, f.endedOn = "succeeded", end.in, end.tx, chain.Other()
-		if end.kind == refund {
-			f.status, f.endedOn = "refunded", chain
-		}
-		if end.outcome == parked {
-			f.status = "owed"
-		}
-	}
+	f.standing = c.onward.outcome(c.replay, chain, f.transfer)
 	return f
 }
 
@@ -159,6 +143,7 @@ func (c *cashier) checkAcknowledged(f fate) {
 	case f.isRightlyFailed():
 		c.counts.Ended++
 		c.counts.Failed++
+	case f.IsOnward && !answers.Statement.IsSettled() && mayWait(c.played.On(int(f.OnwardTo))):
 	case f.payment == nil && (answers.Statement.IsSettled() || !c.mayWait && c.brokenFrom.IsZero()): // A broken route is excused a loss, but not a wait.
 		c.fail(PaymentLost, f, "was acknowledged as %s, and is in no block (the gateway says %q, %q)",
 			answers.Payment, answers.Statement.Status, answers.Statement.Reason)
@@ -197,7 +182,7 @@ func (c *cashier) time(f fate) {
 	if !f.Exchange.IsHooked || f.endedIn == nil || f.status == "owed" { // A debt is no final status.
 		return
 	}
-	switch final := c.sides[f.endedOn].deepened(f.endedIn, laneOf(int64(f.Amount))); {
+	switch final := f.endedOn.deepened(f.endedIn, laneOf(int64(f.Amount))); {
 	case final == nil:
 	case f.Exchange.HeardEnd == "":
 		delays.webhook = append(delays.webhook, never)

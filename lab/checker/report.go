@@ -87,28 +87,33 @@ type LedgerReport struct {
 	Flood *Flood `json:"flood,omitempty"` // sent from this ledger
 }
 
-// judge needs the checker's lock.
-func (c *Checker) judge(sent record.Record) *verdict {
+// replay begins the route's verdict, and judge completes it once the legs of onward transfers have been joined. Both need the checker's lock.
+func (c *Checker) replay(sent record.Record) *verdict {
 	s := c.schedule.Scenario
 	var stolenFrom time.Time
 	if at, stolen := s.QuorumStolenAt(); stolen {
 		stolenFrom = sent.Start.Add(at)
 	}
 	r := newReplay(c.ledgers, newTill(s, sent), stolenFrom)
-	expect, isOwn := s.Expectations()
-	r.mayBreak = isOwn
+	_, r.mayBreak = s.Expectations()
 	r.run()
-	requests := r.newCashier(c.schedule, sent)
+	return &verdict{replay: r, played: s}
+}
+
+func (c *Checker) judge(report *verdict, sent record.Record, onward *journeys) {
+	r, s := report.replay, report.played
+	expect, _ := s.Expectations()
+	requests := r.newCashier(c.schedule, sent, onward)
 
 	ashgrove, brindle := r.sides[protocol.Ashgrove], r.sides[protocol.Brindle]
-	report := &verdict{replay: r, played: s, RouteReport: RouteReport{
+	report.RouteReport = RouteReport{
 		Broken:   !r.brokenFrom.IsZero(),
 		Deposits: r.checkOffer(ashgrove, c.schedule, sent, requests),
 		Burns:    r.checkOffer(brindle, c.schedule, sent, requests),
 		Ashgrove: r.describe(ashgrove, s, sent.Start),
 		Paused:   ashgrove.tip.paused && brindle.tip.paused,
-	}, destination: r.describe(brindle, s, sent.Start)}
-	report.Payments = requests.total()
+	}
+	report.destination, report.Payments = r.describe(brindle, s, sent.Start), requests.total()
 	mints, refunds := r.samples(ashgrove, sent.Start)
 	releases, _ := r.samples(brindle, sent.Start)
 	report.Mint, report.Release, report.Refund = latencyOf(mints), latencyOf(releases), latencyOf(refunds)
@@ -126,7 +131,6 @@ func (c *Checker) judge(sent record.Record) *verdict {
 	report.checkExpectations(expect, unended)
 	report.checkFillers(expect, s.Fillers)
 	report.checkPauses(expect, s)
-	return report
 }
 
 func (r *replay) describe(s *side, played *scenario.Scenario, start time.Time) LedgerReport {

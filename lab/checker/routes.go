@@ -102,9 +102,13 @@ func (all Routes) Report(sent ...record.Record) *Report {
 	for route, c := range all {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		verdicts = append(verdicts, c.judge(sent[route]))
+		verdicts = append(verdicts, c.replay(sent[route]))
 	}
-	report.Onward, report.Fillers = joinOnward(verdicts), map[string]map[string]Filler{}
+	onward := joinOnward(verdicts)
+	for route, c := range all {
+		c.judge(verdicts[route], sent[route], onward)
+	}
+	report.Onward, report.Fillers = onward.read(), map[string]map[string]Filler{}
 	for route, v := range verdicts {
 		name := report.names[route]
 		for filler, figures := range v.fillers {

@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"trestle.example/trestle/lab/record"
@@ -57,10 +58,10 @@ func (c *cashier) untrueEnd(f fate, said record.Statement) string {
 		return fmt.Sprintf("is reported as %s, and the ledgers show %s", said.Status, c.shown(f))
 	}
 	truth := said
-	truth.Ref, truth.Transfer = f.payment.ref, ""
+	truth.Ref, truth.Transfer, truth.SecondLeg = f.payment.ref, "", f.secondLeg
 	truth.Source = record.Inclusion{Hash: *f.payment.tx, Block: f.payment.in.number}
 	if f.transfer != nil {
-		truth.Transfer = fmt.Sprintf("%s%s/%s", c.idPrefix, f.chain.Outbound(), f.payment.place)
+		truth.Transfer = idOf(c.played, f.chain, f.payment.place)
 	}
 	if f.status != "owed" { // A debt is reported before its block is final.
 		truth.Destination = record.Inclusion{Hash: *f.endedBy, Block: f.endedIn.number}
@@ -69,7 +70,7 @@ func (c *cashier) untrueEnd(f fate, said record.Statement) string {
 		return ""
 	}
 	details := func(s record.Statement) string {
-		return fmt.Sprintf("transfer %q with reference %s, sent by %v and ended by %v", s.Transfer, s.Ref, s.Source, s.Destination)
+		return fmt.Sprintf("transfer %q with reference %s, sent by %v and ended by %v", strings.TrimSpace(s.Transfer+" "+s.SecondLeg), s.Ref, s.Source, s.Destination)
 	}
 	return fmt.Sprintf("is reported as %s, and the ledgers show %s", details(said), details(truth))
 }
@@ -85,9 +86,12 @@ func (c *cashier) untrueProgress(f fate, said record.Statement) string {
 	case "sent":
 		isFalse = f.payment == nil && !wasOrphaned
 	case "delivered":
-		isFalse = (f.payment == nil && !wasOrphaned) || (f.transfer != nil && f.transfer.first == nil)
+		isFalse = (f.payment == nil && !wasOrphaned) || (f.transfer != nil && f.transfer.first == nil) || f.IsOnward && said.SecondLeg == ""
 	}
-	if isFalse || (f.endedIn != nil && c.sides[f.endedOn].wasFinal(f.endedIn, longAgo)) {
+	if f.IsOnward && mayWait(c.played.On(int(f.OnwardTo))) { // The gateway may be unable to read its last ledger.
+		f.endedIn = nil
+	}
+	if isFalse || (f.endedIn != nil && f.endedOn.wasFinal(f.endedIn, longAgo)) {
 		return fmt.Sprintf("was reported as %s at %s, and the ledgers show %s", said.Status, said.AskedAt.Round(time.Second), c.shown(f))
 	}
 	return ""
@@ -100,7 +104,7 @@ func (c *cashier) shown(f fate) string {
 	case f.endedIn == nil:
 		return "that it is on its way"
 	}
-	return fmt.Sprintf("it as %s in %s block %d", f.status, c.sides[f.endedOn].name, f.endedIn.number)
+	return fmt.Sprintf("it as %s in %s block %d", f.status, f.endedOn.name, f.endedIn.number)
 }
 
 // wasFinal tells whether a surviving block had the deepest lane's confirmations at a moment.

@@ -39,6 +39,17 @@ func TestAGatewayPaysOnOneRouteWhileTheFirstIsDownAndAKeyPaysOnOneRouteOnly(t *t
 	}
 
 	first := pay("first", "")
+	onward := payments.Request{Onward: "Cedar", Recipient: common.Address{0x5f}, Amount: 2 * dollar}
+	stock := payments.Request{Recipient: first.Sender, Amount: 3 * dollar}
+	must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "stock", stock)).ID))
+	refused := must.Get(gateway.Create(w.ctx, "refused", payments.Request{Onward: "cedar", Recipient: scenario.Refused(protocol.Brindle)[0], Amount: dollar}))
+	arrived := must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "onward", onward)).ID))
+	if got := fmt.Sprint(arrived.Status, " ", arrived.Onward, " ", arrived.Transfer, " ", arrived.SecondLeg.Transfer); !strings.HasPrefix(got, "succeeded cedar payouts/0/") || arrived.SecondLeg.Transfer.Route != "cedar" {
+		t.Errorf("the onward payment is %s: %+v", got, arrived)
+	}
+	if back := must.Get(gateway.Wait(w.ctx, refused.ID)); back.Status != payments.Refunded || back.Reason.Code != "recipient_refused" || back.RefundTo != first.Sender {
+		t.Errorf("the onward payment to a refused recipient is %+v", back)
+	}
 	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
 	w.must(w.net.Process(replica.Name).Restart())
 	second := pay("second", "cedar")
@@ -54,6 +65,12 @@ func TestAGatewayPaysOnOneRouteWhileTheFirstIsDownAndAKeyPaysOnOneRouteOnly(t *t
 	w.trestle("gateway", "recover", "--pay-queued", "--config", w.net.ConfigFile(replica)).Expect(0, "[brindle] Ashgrove: found", "[cedar] Ashgrove: found")
 	expectConflict("first", "cedar")
 	expectConflict("second", "brindle")
+	if _, err := gateway.Create(w.ctx, "onward", payments.Request{Direction: protocol.Payouts, Recipient: onward.Recipient, Amount: onward.Amount}); !errors.Is(err, payments.IdempotencyConflict) {
+		t.Errorf("the onward payment's key got %v for a payout on the home ledger", err)
+	}
+	if again := must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "onward", onward)).ID)); again.SecondLeg != arrived.SecondLeg || again.Destination != arrived.Destination {
+		t.Errorf("the onward payment was %+v, and is now %+v", arrived, again)
+	}
 	if again := pay("second", "cedar"); again.Transfer != second.Transfer {
 		t.Errorf("it was %v, and is now %v", second.Transfer, again.Transfer)
 	}

@@ -55,6 +55,9 @@ type reported struct {
 	Transfer    string           `json:"transfer"`
 	Source      record.Inclusion `json:"source"`
 	Destination record.Inclusion `json:"destination"`
+	SecondLeg   struct {
+		Transfer string `json:"transfer"`
+	} `json:"second_leg"`
 }
 
 // page is a part of the list of payments, oldest first.
@@ -207,7 +210,7 @@ func (b *bookkeeper) get(ctx context.Context, account int, path string, into any
 func (p reported) statement(askedAt time.Duration) record.Statement {
 	return record.Statement{
 		AskedAt: askedAt, Status: p.Status, Reason: p.Reason.Message, Sender: p.Sender, Recipient: p.Recipient, Amount: uint64(p.Amount),
-		Ref: p.Ref, Transfer: p.Transfer, Source: p.Source, Destination: p.Destination,
+		Ref: p.Ref, Transfer: p.Transfer, SecondLeg: p.SecondLeg.Transfer, Source: p.Source, Destination: p.Destination,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/client"
@@ -35,6 +36,7 @@ const (
 type company struct {
 	schedule   *scenario.Schedule
 	deployment protocol.Deployment
+	sponsor    common.Address // which alone may submit the orders, so that a busy customer can have any number in one block
 	replicas   *replicas
 	windows    *windows
 	requests   []request     // in order of time
@@ -63,6 +65,7 @@ type request struct {
 
 func newCompany(schedule *scenario.Schedule, urls []string, apiKeys []string) *company {
 	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKeys), windows: newWindows(), answered: make(chan struct{})}
+	c.sponsor = schedule.Scenario.TreasuryUser().Address()
 	type position struct {
 		*scenario.Transfer
 		chain protocol.Side
@@ -116,7 +119,7 @@ func (c *company) run(ctx context.Context, start time.Time) {
 			if r.chain == protocol.Brindle && !c.windows.await(ctx, numbered{r.Sender, r.Number}) {
 				return
 			}
-			if r.chain == protocol.Brindle && r.ToRefused {
+			if r.chain == protocol.Brindle && r.ToRefused && !r.IsOnward { // An onward one is sent, and comes back.
 				c.sign(r, start.Add(max(c.schedule.Scenario.Duration.Duration, time.Since(start))+refusedLife))
 			}
 			body := c.body(r)
@@ -174,10 +177,15 @@ func (c *company) sign(r *request, validBefore time.Time) {
 }
 
 func (c *company) order(r *request) *client.Authorization {
-	return &client.Authorization{
-		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number),
-		From:  r.From, ValidBefore: uint64(r.validBefore.Unix()), Bridge: c.deployment.Brindle.Bridge, Signature: r.signature[:],
+	order := &client.Authorization{
+		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number), Form: client.Packed,
+		From: r.From, ValidBefore: uint64(r.validBefore.Unix()), Bridge: c.deployment.Brindle.Bridge, Signature: r.signature[:],
 	}
+	if order.Submitter = c.sponsor; r.IsOnward {
+		last := c.schedule.Scenario.On(int(r.OnwardTo))
+		order.Onward, order.LastChain = last.RouteName(), genesis.Route(r.OnwardTo).Deployment().Brindle.ChainID
+	}
+	return order
 }
 
 // send repeats a request, or its copy, until it is acknowledged or refused.

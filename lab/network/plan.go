@@ -129,7 +129,7 @@ func (o Options) validate() error {
 			}
 		}
 	}
-	return checkFeatures(o.Scenario)
+	return nil
 }
 
 // Load reads the plan of the network in dir. The error is ErrNoNetwork if there is none.

@@ -73,6 +73,7 @@ type Statement struct {
 	Amount              uint64
 	Ref                 common.Hash
 	Transfer            string // such as "deposits/0/17"
+	SecondLeg           string // the same, of an onward payment's deposit
 	Source, Destination Inclusion
 }
 

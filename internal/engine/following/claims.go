@@ -25,7 +25,7 @@ func (tr *tracer) byClaims(ctx context.Context, direction protocol.Direction, cl
 		case paid == nil || !one.Final || paid.Instant || isRead[paid.Tx]:
 		case paid.OtherBridge == common.Address{}:
 			spots = append(spots, spot{one.Entry, paid.Block, len(spots)})
-			tracked.payments = append(tracked.payments, Tracked{From: one.Owner, To: paid.To, Amount: paid.Amount, Ref: one.PaidRef()})
+			tracked.payments = append(tracked.payments, Tracked{From: one.Owner, To: paid.To, Amount: paid.Amount, Ref: one.PaidRef(), LastChain: paid.LastChain})
 		default:
 			old, err := tr.byTransaction(ctx, paid.Tx)
 			if isRead[paid.Tx] = true; err == nil {

@@ -1,12 +1,12 @@
 package following
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -16,9 +16,6 @@ import (
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
-
-// secondRouteWait is how long the nodes of an onward transfer's last ledger can delay an answer by giving no block.
-const secondRouteWait = 3 * time.Second
 
 // parcelFate is what has been read of one parcel. The Forwarder's state says which of its transfers still wait, and the logs
 // from its delivery on say what became of the others.
@@ -95,16 +92,11 @@ func (tr *tracer) across(ctx context.Context, chainID uint64) *tracer {
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, secondRouteWait)
-	defer cancel()
-	last, err := client.Ledgers[protocol.Brindle].Look(ctx)
-	if err == nil {
-		_, err = last.State(ctx)
-	}
-	if err != nil {
+	last := cmp.Or(tr.lastLedgers, new(lastLedgers)).look(ctx, client)
+	if last == nil {
 		return nil
 	}
-	return &tracer{client: client, views: reading.Views{tr.views[protocol.Ashgrove].Of(client.Ledgers[protocol.Ashgrove]), last}}
+	return &tracer{client: client, omitsFees: true, views: reading.Views{tr.views[protocol.Ashgrove].Of(client.Ledgers[protocol.Ashgrove]), last}}
 }
 
 func (tr *tracer) onwardDeposit(ctx context.Context, forwarded bridge.Forwarded, bit int) *transfer.Transfer {

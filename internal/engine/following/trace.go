@@ -20,10 +20,12 @@ type tracer struct {
 	snapshots map[protocol.Direction]*Snapshot
 	// lacksEntries means that a delivery has used numbers which the source does not show.
 	lacksEntries bool
-	// omitsFees spares a request for each block, for a caller that knows its own orders.
+	// omitsFees spares a request for each block, where no order with a fee is expected.
 	omitsFees bool
 	// others has the tracers of the routes that onward burns go to, by chain ID. One that cannot be read is nil.
 	others map[uint64]*tracer
+	// lastLedgers is a Tracker's, or nil.
+	lastLedgers *lastLedgers
 	// forwards has the onward deposits of the transaction that was last asked for one.
 	forwards map[common.Hash][]bridge.Run
 }

@@ -21,6 +21,10 @@ type Tracked struct {
 	Amount    protocol.Amount
 	Ref       common.Hash
 	IsInstant bool
+	// LastChain is the chain ID of an onward burn's last ledger.
+	LastChain uint64
+	// FeeTo, unless it is zero, has its OrderFee read. A fee that went to another account is left out.
+	FeeTo common.Address
 	// IsUnlikely means that no transaction is known to be on its way to pay it.
 	IsUnlikely bool
 	// Since is a block soon after which it was sent, or zero.
@@ -34,14 +38,14 @@ type Tracked struct {
 
 // Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
 // block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports are void.
-// The answers are as of the blocks of the last Advance, which must reach least. They have no OrderFee.
+// The answers are as of the blocks of the last Advance, which must reach least.
 //
 // Unless it is nil, last is the Watch of the same payments. Those of a lane that it shows to be unchanged are not reported.
 func (t *Tracker) Track(
 	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, last *Watch, report func(int, *transfer.Transfer),
 ) (*Watch, error) {
 	ledgers, now := t.ledgers(), time.Now()
-	tr := &tracking{tracer: &tracer{client: t.client, omitsFees: true}, side: source, payments: payments, now: now}
+	tr := &tracking{tracer: &tracer{client: t.client, lastLedgers: &t.last}, side: source, payments: payments, now: now}
 	var blocks [len(protocol.Sides)]transfer.Block
 	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
 	for _, side := range protocol.Sides {
@@ -143,13 +147,24 @@ func (tr *tracking) traceAt(ctx context.Context, s *Snapshot, at spot) (found tr
 	entry, err := s.Entry(ctx, at.Lane, at.Number, at.block)
 	if err != nil {
 		return found, !errors.Is(err, reading.ErrNoLog), err
-	} else if entry.Owner != p.From || entry.Ref != p.Ref || entry.Recipient != p.To || entry.Amount != p.Amount {
+	} else if entry.Owner != p.From || entry.Ref != p.Ref || entry.Recipient != p.To || entry.Amount != p.Amount || lastChainOf(entry.Entry) != p.LastChain {
 		return found, false, nil
 	}
+	tr.omitsFees = p.FeeTo == common.Address{}
 	if found, err = tr.trace(ctx, tr.side.Outbound(), entry); err == nil {
 		err = tr.noteDebt(ctx, p, &found)
 	}
+	if found.OrderFee != nil && found.OrderFee.Recipient != p.FeeTo {
+		found.OrderFee = nil
+	}
 	return found, true, err
+}
+
+func lastChainOf(e protocol.Entry) uint64 {
+	if e.Kind != protocol.OnwardBurn {
+		return 0
+	}
+	return e.LastChain()
 }
 
 // locate finds payments by their references. It reports those that are in no outbox, and returns the others.
@@ -173,7 +188,7 @@ func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ e
 		p, paid := tr.payments[i], found[n].Payment
 		lane := tr.watch.limits.LaneOf(p.Amount)
 		switch watch := &tr.watch.lanes[lane]; {
-		case !paid.Is(p.To, p.Amount, p.IsInstant):
+		case !paid.Is(p.To, p.Amount, p.IsInstant) || paid.LastChain != p.LastChain:
 			if p.IsUnlikely {
 				watch.reviewAt = tr.now.Add(ReviewAfter)
 			} else {

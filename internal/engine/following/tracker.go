@@ -26,6 +26,7 @@ type Tracker struct {
 	client *Follower
 	mu     sync.Mutex
 	sides  trackedLedgers
+	last   lastLedgers
 }
 
 type trackedLedgers [len(protocol.Sides)]trackedLedger

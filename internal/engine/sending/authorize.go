@@ -60,8 +60,13 @@ func (c *Client) Authorize(ctx context.Context, key reading.Key, order Order, va
 
 	state, _ := at.State(ctx) // findUnpaid has read it.
 	a = a.validAt(at, state, p, validFor)
-	if a.Batches = marked(state, a.Batches); a.Form == Full && account.isKey() && account.SignDigest == nil && a.suitsPacking() {
-		a.Form = Packed
+	if a.Batches = marked(state, a.Batches); account.isKey() && account.SignDigest == nil && a.suitsPacking() {
+		features, err := at.Features(ctx)
+		if err != nil {
+			return Authorization{}, err
+		} else if features.Has(bridge.OrderFees) {
+			a.Form = Packed
+		}
 	}
 	if err = c.preflight(ctx, at, p); err == nil {
 		err = a.checkForm(ctx, at)

@@ -78,6 +78,7 @@ func (c Config) Open(only string, trouble func(error)) (protocol.Network, []Open
 	if err != nil {
 		return nil, nil, err
 	}
+	all := slices.Clone(routes)
 	if only != "" {
 		named, err := network.Route(only)
 		if err != nil {
@@ -102,7 +103,12 @@ func (c Config) Open(only string, trouble func(error)) (protocol.Network, []Open
 	}
 	for i, route := range routes {
 		settings := c.Client(network, route)
-		settings.Trouble = trouble
+		settings.Trouble, settings.Routes = trouble, configfile.Routes[client.NodeConfig]{}
+		for _, other := range all { // An onward payment is followed to its last ledger.
+			if other.Name != route.Name {
+				settings.Routes[other.Name] = other.NodeConfig
+			}
+		}
 		if opened[i].Bridge, err = sending.Open(settings); err != nil {
 			return nil, nil, err
 		}

@@ -59,8 +59,12 @@ func TestPatroniReplacesAPrimaryAndEveryPaymentOfTwoRoutesEndsOnce(t *testing.T)
 	r.mustHaveCarriedTransfers(t)
 	var routed struct {
 		Routes map[string]checker.RouteReport
+		Onward checker.Onward
 	}
 	must.NoError(t, readJSON(filepath.Join(out, run.ReportFile), &routed))
+	if routed.Onward.Count == 0 || routed.Onward.Ended != routed.Onward.Count {
+		t.Errorf("the onward payments are %+v", routed.Onward)
+	}
 	for _, name := range []string{"brindle", "cedar"} {
 		if p := routed.Routes[name].Payments; p.Scheduled == 0 || p.Settled != p.Scheduled || p.Retried == 0 || math.IsInf(float64(p.WebhookP99), 0) {
 			t.Errorf("the payments to %s are %+v", name, p)

@@ -26,12 +26,13 @@ const (
 	toFindInBlock errand = iota // Sealing may wait for these.
 	toCatchUp
 	toReview
+	toFollowOnward // These wait for another route's nodes.
 	errands
 )
 
 // visitors is how many batches of one queue are in memory at once. Each errand has its own, so a slow visit holds up none of another kind.
 // A visit takes up to ten round trips in turn, so these must cover 20 visits a second to nodes that are far away.
-var visitors = [errands]int{toFindInBlock: 8, toCatchUp: 16, toReview: 8}
+var visitors = [errands]int{toFindInBlock: 8, toCatchUp: 16, toReview: 8, toFollowOnward: 16}
 
 // follower decides which open batch of one queue to visit next. Between visits it keeps about 600 bytes for a batch, and nothing for a member.
 type follower struct {
@@ -62,6 +63,7 @@ type followed struct {
 type findings struct {
 	watch      *following.Watch // nil once every member has ended, and until an inherited batch is reviewed
 	isInFlight bool
+	isOnward   bool // A block has an onward member.
 	// hasUnwatched means that a member was passed over. Its watch does not show when a retry pays it.
 	hasUnwatched bool
 	// lacksOrder means that a customer's order in it is in no block. If the batch counts as carried, a reorg has dropped it: isDropped.
@@ -140,6 +142,8 @@ func (f *follower) run(ctx context.Context) {
 			switch urgency := f.urgencyOf(b, now); {
 			case urgency == following.Moved && b.isInFlight:
 				f.begin(ctx, b, toFindInBlock, again)
+			case urgency != following.Unchanged && b.isOnward:
+				f.begin(ctx, b, toFollowOnward, again)
 			case urgency == following.Moved && b.failure == nil: // Batches that keep failing must not crowd out the others.
 				f.begin(ctx, b, toCatchUp, again)
 			case urgency != following.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):

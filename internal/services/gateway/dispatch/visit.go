@@ -66,6 +66,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *following.Watch)
 	return findings{
 		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
 		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
+		isOnward: slices.ContainsFunc(members, func(m store.Member) bool { return m.LastChain != 0 && m.Progress.Status != payments.Sending }),
 	}, nil
 }
 
@@ -95,7 +96,7 @@ func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tr
 	for i := range members {
 		m := &members[i]
 		tracked[i] = following.Tracked{
-			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Queue == store.Instant,
+			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Queue == store.Instant, LastChain: m.LastChain, FeeTo: m.FeeTo,
 			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
 		}
 		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})

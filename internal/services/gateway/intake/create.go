@@ -130,16 +130,17 @@ func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (p
 	}
 	normalize(&request)
 	route, refused := s.routeOf(request)
-	if refused == nil {
-		refused = route.validate(request)
-	}
 	if refused != nil {
+		return prepared{}, refused
+	}
+	lastChain, refused := s.lastChainOf(route, request)
+	if refused = cmp.Or(route.validate(request), refused); refused != nil {
 		return prepared{}, refused
 	}
 
 	queue := queueOf(request)
 	submission := store.Submission{
-		Payment: store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, Caller: caller.Name},
+		Payment: store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: lastChain, Caller: caller.Name},
 		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 	}
 	if request.Order != nil {

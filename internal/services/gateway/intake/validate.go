@@ -31,6 +31,9 @@ const (
 func normalize(r *payments.Request) {
 	if r.Order != nil {
 		r.Direction = cmp.Or(r.Direction, r.Order.Direction)
+		r.Order.Onward = strings.ToLower(r.Order.Onward)
+	} else if r.Onward = strings.ToLower(r.Onward); r.Onward != "" {
+		r.Direction = cmp.Or(r.Direction, protocol.Payouts)
 	}
 	if r.Order != nil && r.Order.Fast {
 		r.Speed = cmp.Or(r.Speed, payments.Fast)
@@ -97,6 +100,8 @@ func validateOwn(r payments.Request) *refusal {
 		return invalid("fill_fee_bps", "only a fast payment has a filler's fee")
 	case r.FillFeeBps > sending.MaxFillFeeBps:
 		return invalid("fill_fee_bps", "it is in ten-thousandths of the amount, and may be at most %d", sending.MaxFillFeeBps)
+	case r.Onward != "" && (r.Direction != protocol.Payouts || r.Row):
+		return invalid("onward", "only a payout that is no payroll's row goes on to another ledger; send a deposit on that ledger's own route")
 	case r.Row && r.LedgerReference == "":
 		return invalid("row", "a payroll's row needs a ledger_reference")
 	case store.OrderOf(r).Debit() > maxAmount:
@@ -109,8 +114,8 @@ func validateOwn(r payments.Request) *refusal {
 
 func (r *Route) validateOrder(request payments.Request) *refusal {
 	switch order := request.Order; {
-	case request.Recipient != common.Address{} || request.Amount != 0 || request.LedgerReference != "":
-		return invalid("order", "an order has its own recipient, amount and reference, so leave out recipient, amount and ledger_reference")
+	case request.Recipient != common.Address{} || request.Amount != 0 || request.LedgerReference != "" || request.Onward != "":
+		return invalid("order", "an order has its own recipient, amount, reference and last ledger, so leave out recipient, amount, ledger_reference and onward")
 	case request.Row || request.FillFeeBps != 0 || order.Fast != (request.Speed == payments.Fast):
 		return invalid("order", "an order has its own speed and fee, and is no payroll's row, so leave out speed, fill_fee_bps and row")
 	case request.Direction != order.Direction:
@@ -165,6 +170,9 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 	if err := transfer.CheckReference(r.LedgerReference); err != nil {
 		return invalid("ledger_reference", "%v", err)
 	}
+	if refused := s.checkFollowed("onward", r.Onward); refused != nil {
+		return refused
+	}
 	switch err := s.checkRecipient(r.Recipient); {
 	case err != nil:
 		return invalid("recipient", "%v", err)
@@ -193,14 +201,34 @@ func (s *Server) admitOrder(route *Route, order client.Authorization, now time.T
 	switch end := route.Deployment.End(order.Direction.Source()); {
 	case !slices.Contains(end.Ends(), order.Bridge):
 		return invalid("order.bridge", "the order is signed for %s, and this bridge is %s", order.Bridge, end.Bridge)
-	case order.Onward != "":
-		return invalid("order.onward", "a gateway does not carry onward transfers; send it with a wallet or a client")
 	case order.Submitter != common.Address{} && order.Submitter != route.Sponsor:
 		return invalid("order.submitter", "this gateway submits orders from %s", route.Sponsor)
 	case order.ValidBefore <= uint64(now.Unix()):
 		return refuse(payments.OrderExpired, "order.valid_before", "its time is up, so the sender must sign the order again")
 	case order.ValidBefore > uint64(now.Add(maxOrderLife).Unix()):
 		return invalid("order.valid_before", "it is in Unix seconds, and may be at most %.0f hours ahead", maxOrderLife.Hours())
+	}
+	return s.checkFollowed("order.onward", order.Onward)
+}
+
+// lastChainOf returns the chain ID of the ledger to which the treasury's own payment goes on, or zero.
+func (s *Server) lastChainOf(from *Route, r payments.Request) (uint64, *refusal) {
+	if r.Onward == "" {
+		return 0, nil
+	}
+	last, err := s.Network.Route(r.Onward)
+	if err != nil {
+		return 0, invalid("onward", "%v", err)
+	} else if last.Name == from.Name {
+		return 0, invalid("onward", "the payment's route is %s too; route names the ledger that it leaves, and onward the one that it reaches", from.Name)
+	}
+	return last.Brindle.ChainID, nil
+}
+
+// checkFollowed refuses an onward payment whose end the gateway could not see. A last ledger that is only down refuses none.
+func (s *Server) checkFollowed(field, onward string) *refusal {
+	if onward != "" && !slices.ContainsFunc(s.Routes, func(r *Route) bool { return r.Name == onward }) {
+		return invalid(field, "this gateway has no [route.%s], so it could not follow the payment to that ledger", onward)
 	}
 	return nil
 }

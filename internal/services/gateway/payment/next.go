@@ -156,8 +156,15 @@ func (s State) interpret(e Seen) payments.Progress {
 	now, isInNoBlock := e.Progress, e.Status == payments.Sending
 	if isInNoBlock { // A fill outlives its deposit, and can be looked up only through that.
 		now.Fill = s.Fill
+	} else if now.Source == s.Source { // A debt is followed without the logs of its sending.
+		now.FeePaid = cmp.Or(now.FeePaid, s.FeePaid)
+	}
+	if now.UnreadUntil = s.UnreadUntil; s.Reason.Code == forLastLedger {
+		now.UnreadUntil = now.AsOf.Ashgrove
 	}
 	switch {
+	case now.Reason.Code == forLastLedger && now.Source == s.Source: // Not to have read its last ledger takes back nothing.
+		now.Status, now.SecondLeg, now.Destination = s.Status, s.SecondLeg, s.Destination
 	case isInNoBlock && e.IsStranded:
 		return Stranded.On(now)
 	case now.Status == payments.Voided && s.LostUpTo > 0 && now.Source.Block <= s.LostUpTo: // It may be a copy of a payment that had succeeded.
@@ -260,5 +267,5 @@ func (s State) giveUp(status payments.Status, why payments.Reason, asOf transfer
 // isSame reports whether there is no news for the company. Later blocks alone are none.
 func isSame(a, b payments.Progress) bool {
 	return a.Status == b.Status && a.Reason.Code == b.Reason.Code && a.Transfer == b.Transfer && a.Source == b.Source && a.Destination == b.Destination &&
-		a.Fill == b.Fill && (a.PaidOut == b.PaidOut || a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut)
+		a.Fill == b.Fill && a.SecondLeg == b.SecondLeg && a.FeePaid == b.FeePaid && (a.PaidOut == b.PaidOut || a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut)
 }

@@ -2,6 +2,7 @@ package payment_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -44,6 +45,7 @@ func queued(isOrder bool) payment.State {
 func TestLives(t *testing.T) {
 	type life = []payment.Event
 	filled := payment.Seen{Progress: payments.Progress{Status: payments.Delivered, Fill: payments.Fill{Received: 1}}}
+	unread := payment.Seen{Progress: payments.Progress{Status: payments.Sent, Reason: payments.Reason{Code: "route"}}}
 	erased := payment.Doubted{Why: payment.Erased, End: seen(payments.Succeeded).Progress}
 	for name, c := range map[string]struct {
 		isOrder bool
@@ -52,6 +54,7 @@ func TestLives(t *testing.T) {
 	}{
 		"the common case":                        {false, life{sealed, seen(payments.Sent), seen(payments.Delivered), seen(payments.Succeeded)}, "succeeded "},
 		"a reorg":                                {false, life{sealed, seen(payments.Sent), seen(payments.Sending)}, "sending ledger_busy"},
+		"a last ledger goes down":                {false, life{sealed, seen(payments.Delivered), unread}, "delivered route"},
 		"a batch runs without it":                {false, life{sealed, payment.Returned{}, cancel}, "cancelled "},
 		"a filled one is not sent again":         {false, life{sealed, filled, seen(payments.Sending), payment.Returned{}}, "sending in_doubt"},
 		"a cancellation comes too late":          {false, life{sealed, cancel, deny, late}, "sending "},
@@ -152,6 +155,39 @@ func TestAFilledPaymentIsDeliveredAtOnceAndNeverShownAsRefunded(t *testing.T) {
 		sent.SetFill(transfer.Filling{Tx: final})
 		if got := payment.ProgressOf(&sent); string(got.Status)+" "+got.Reason.Code != want || got.Fill.Received != 99 {
 			t.Errorf("a filled deposit that is %s is %+v", stage, got)
+		}
+	}
+}
+
+func TestAnOnwardPaymentEndsOnlyOnItsLastLedgerOrAsARefund(t *testing.T) {
+	tx := func(n byte, height uint64) *transfer.Tx {
+		return new(transfer.NewTx([32]byte{n}, uint64(n), height, 3))
+	}
+	burn, release, forward, mint, back := tx(1, 100), tx(2, 100), tx(3, 100), tx(4, 100), tx(5, 100)
+	deposit := func(stage transfer.Stage, end *transfer.Tx) transfer.Onward {
+		return transfer.Onward{Forwarded: forward, Deposit: &transfer.Transfer{Stage: stage, Source: *forward, Destination: end}}
+	}
+	refused := deposit(transfer.Refunded, mint)
+	refused.Deposit.Skipped, refused.Deposit.Refund = transfer.RecipientRefused, &transfer.Transfer{Source: *mint, Destination: back}
+	for _, c := range []struct {
+		stage  transfer.Stage
+		reason transfer.Reason
+		way    transfer.Onward
+		want   string
+	}{
+		{transfer.Forwarding, transfer.ForForward, transfer.Onward{}, "sent forward 0"},
+		{transfer.Refunding, transfer.ForReturn, transfer.Onward{}, "sent refunding 0"},
+		{transfer.Refunded, "", transfer.Onward{Returned: tx(5, 5)}, "sent refunding 5"},
+		{transfer.Refunded, "", transfer.Onward{Returned: back}, "refunded not_forwarded 5"},
+		{transfer.Arrived, "", deposit(transfer.Minted, tx(4, 4)), "delivered  4"},
+		{transfer.Arrived, "", deposit(transfer.Minted, mint), "succeeded  4"},
+		{transfer.Refunded, "", refused, "refunded recipient_refused 5"},
+		{transfer.Owed, "", refused, "owed sender_blocked 5"},
+	} {
+		c.way.ForwardBy = now
+		got := payment.ProgressOf(&transfer.Transfer{Stage: c.stage, Reason: c.reason, Source: *burn, Destination: release, Onward: &c.way})
+		if said := fmt.Sprint(got.Status, " ", got.Reason.Code, " ", got.Destination.Block); said != c.want {
+			t.Errorf("it is %q, and not %q", said, c.want)
 		}
 	}
 }

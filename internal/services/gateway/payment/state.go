@@ -63,6 +63,9 @@ const (
 	LedgerBusy        = "ledger_busy"
 	LedgerUnreachable = "ledger_unreachable"
 
+	// forLastLedger is for an onward payment that has gone on to a ledger which cannot be read now.
+	forLastLedger = string(transfer.ForRoute)
+
 	InDoubt = "in_doubt"
 	Settled = "settled"
 )
@@ -91,7 +94,7 @@ func IsWithheld(why payments.Reason) bool { return why.Code == Cancelling || why
 func IsRefused(why payments.Reason) bool {
 	return slices.Contains([]client.Obstacle{
 		sending.FundsShort, client.RecipientRefused, client.AmountOutOfRange, client.InvalidReference, client.WindingDown,
-		sending.Retired, sending.Unsupported, OrderRefused, OrderExpired,
+		sending.Retired, sending.Unsupported, sending.CannotGoOn, OrderRefused, OrderExpired,
 	}, client.Obstacle(why.Code))
 }
 

@@ -12,10 +12,20 @@ func ProgressOf(t *transfer.Transfer) payments.Progress {
 		Status: payments.Sent, Reason: payments.Reason{Code: string(t.Reason)}, Transfer: t.ID,
 		Source: payments.Tx{Hash: t.Source.Hash, Block: t.Source.Block}, PaidOut: t.PaidOut, AsOf: t.AsOf,
 	}
-	if last := t.Leg().Destination; last != nil {
+	leg := lastLeg(t)
+	last := leg.Leg().Destination
+	if leg != t {
+		p.SecondLeg = payments.SecondLeg{Transfer: leg.ID, Source: payments.Tx{Hash: leg.Source.Hash, Block: leg.Source.Block}}
+	} else if t.Onward != nil && !t.Onward.ForwardBy.IsZero() { // Its delivery has paid only the Forwarder.
+		last = t.Onward.Returned
+	}
+	if last != nil {
 		p.Destination = payments.Tx{Hash: last.Hash, Block: last.Block}
 	}
-	switch isPaid := t.Stage == transfer.Minted || t.Stage == transfer.Released; {
+	if t.OrderFee != nil {
+		p.FeePaid = t.OrderFee.Amount
+	}
+	switch isPaid := t.Stage == transfer.Minted || t.Stage == transfer.Released || t.Stage == transfer.Arrived; {
 	case t.Fill != nil && t.Stage != transfer.Pending:
 		return filled(p, t)
 	case t.Stage == transfer.Pending:
@@ -24,7 +34,7 @@ func ProgressOf(t *transfer.Transfer) payments.Progress {
 		p.Status = payments.Succeeded
 	case isPaid:
 		p.Status = payments.Delivered
-	case t.Stage == transfer.Owed && t.Refund != nil:
+	case t.Stage == transfer.Owed && (t.Refund != nil || t.Onward != nil):
 		p.Status, p.Reason.Code = payments.Owed, "sender_blocked"
 	case t.Stage == transfer.Owed:
 		p.Status, p.Reason.Code = payments.Owed, "recipient_blocked"
@@ -32,16 +42,26 @@ func ProgressOf(t *transfer.Transfer) payments.Progress {
 		p.Status, p.Reason.Code = payments.Voided, "void_"+string(t.Void.Outcome)
 	case t.Stage == transfer.Voided:
 		p.Reason.Code = string(transfer.ForRepair)
-	case t.Stage == transfer.Refunded && t.Final() && t.Skipped == transfer.RecipientRefused:
-		p.Status, p.Reason.Code = payments.Refunded, "recipient_refused"
 	case t.Stage == transfer.Refunded && t.Final():
-		p.Status, p.Reason.Code = payments.Refunded, "deadline_passed"
-	case t.Refund != nil:
+		p.Status, p.Reason.Code = payments.Refunded, refundCodes[leg.Skipped]
+	case t.Stage == transfer.Refunding || t.Stage == transfer.Refunded:
 		p.Reason.Code = string(transfer.Refunding)
 	case t.Stage == transfer.Held && !t.Source.Confirmations.Reached(): // Nodes that lag by a block look like that too.
 		p.Reason = payments.Reason{Code: string(transfer.ForDepth), Message: forDepth}
 	}
 	return p
+}
+
+var refundCodes = map[transfer.SkipCause]string{
+	transfer.RecipientRefused: "recipient_refused", transfer.DeadlinePassed: "deadline_passed", "": "not_forwarded",
+}
+
+// lastLeg returns the deposit that carries an onward transfer on, or else the transfer itself.
+func lastLeg(t *transfer.Transfer) *transfer.Transfer {
+	if t.Onward != nil && t.Onward.Deposit != nil {
+		return t.Onward.Deposit
+	}
+	return t
 }
 
 // filled is ProgressOf for a transfer whose recipient a filler has paid.
@@ -72,7 +92,7 @@ const (
 // Explain is the message that ProgressOf leaves out. It is the transfer's own, without the counts, which would be out of date a block later.
 func Explain(t *transfer.Transfer, d *protocol.Deployment) string {
 	switch {
-	case t.Refund != nil && !t.Ended():
+	case lastLeg(t).Refund != nil && !t.Ended():
 		return "It was not minted, and is on its way back to its sender."
 	case t.Reason == transfer.ForDepth:
 		return forDepth

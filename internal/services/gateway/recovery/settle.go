@@ -42,7 +42,7 @@ func (c Config) settle(ctx context.Context, left map[string]Decision) (refusals 
 		for i := range doubts {
 			d := &doubts[i]
 			if decision, isNamed := left[d.ID]; isNamed {
-				all = append(all, d.settlement(b.Members[i].Seq, b.Queue, decision))
+				all = append(all, d.settlement(&b.Members[i], b.Queue, decision))
 				delete(left, d.ID)
 			}
 		}
@@ -106,15 +106,15 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 // settlement tries a decision out, so that a payment which makes the old one good can be stored first.
 //
 // SECURITY: that one's key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
-func (d *Doubt) settlement(seq int64, queue store.Queue, decision payment.Decision) settlement {
-	s := settlement{id: d.ID, seq: seq, decided: payment.Decided{
+func (d *Doubt) settlement(m *store.Member, queue store.Queue, decision payment.Decision) settlement {
+	s := settlement{id: d.ID, seq: m.Seq, decided: payment.Decided{
 		Decision: decision, Now: time.Now(), Shown: d.Shown, MayRun: d.MayRun, AwaitsRepair: d.mayBeUnrepaired(), IsRepeated: len(d.Repeats) > 0, Evidence: d.Evidence(),
 	}}
 	if !d.Refill {
 		s.decided.NextKey = "again-" + d.ID
 	}
-	s.again = store.Payment{Account: d.Account, Key: s.decided.NextKey, Queue: queue, Request: payments.Request{
-		Direction: d.Direction, Speed: d.Speed, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
+	s.again = store.Payment{Account: d.Account, Key: s.decided.NextKey, Queue: queue, LastChain: m.LastChain, Request: payments.Request{
+		Direction: d.Direction, Speed: d.Speed, Onward: d.Onward, Recipient: d.Recipient, Amount: d.Amount, Reference: d.Reference, Metadata: d.Metadata,
 	}}
 	if d.Speed == payments.Fast || d.Speed == payments.Instant && queue != store.Instant { // It is too late for speed to matter.
 		s.again.Request.Speed = payments.Standard

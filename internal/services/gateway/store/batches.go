@@ -77,7 +77,7 @@ func (t *session) seal(b *Batch, isLogged bool) error {
 func (t *session) sealAlone(p Payment, as payments.Progress) error {
 	shown := t.store.present(p, t.store.claimOf(p).ref, as)
 	member := Member{Seq: p.Seq, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: as}
-	return t.seal(&Batch{Queue: t.slot(p.Seq).queue, IsCarried: true, Members: []Member{member}}, true)
+	return t.seal(&Batch{Queue: t.slot(p.Seq).queue, IsCarried: true, Members: []Member{p.withTerms(member)}}, true)
 }
 
 // Carried records that nothing is left to send for a batch, and puts its unpaid members back in their queue.

@@ -139,7 +139,7 @@ func (t *session) givenUpDoubts(seqs []int64) (all []Doubted, _ error) {
 			at, all = len(all), append(all, Doubted{Batch: Batch{Number: NoBatch, Queue: stored[i].Queue, IsCarried: true}})
 		}
 		one, p := &all[at], &shown[i]
-		one.Members = append(one.Members, Member{Seq: seqs[i], Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Ref: p.Ref, Progress: p.Progress})
+		one.Members = append(one.Members, stored[i].withTerms(Member{Seq: seqs[i], Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Ref: p.Ref, Progress: p.Progress}))
 		if one.Payments = append(one.Payments, *p); p.Sponsored {
 			one.ValidBefore = append(one.ValidBefore, stored[i].Request.Order.ValidBefore)
 		}

@@ -41,11 +41,13 @@ type Entry struct {
 // movementOf also says whether statements count a member.
 func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	p := &m.Progress
-	moved := Movement{b.Queue, m.Recipient == t.store.treasury, p.Status, p.Source.Block, p.Destination.Block}
+	moved := Movement{b.Queue, m.Recipient == t.store.treasury && m.LastChain == 0, p.Status, p.Source.Block, p.Destination.Block}
 	if p.Status == payments.Sent || p.Status == payments.Delivered { // A delivery that is not final is in no statement yet.
 		moved.Status, moved.EndedIn = payments.Sent, 0
-	} else if p.Status == payments.Voided {
+	} else if p.Status == payments.Voided || p.Status == payments.Succeeded && m.LastChain != 0 { // No block of the route has that end.
 		moved.EndedIn = p.AsOf.Block(moved.EndsOn()).Number
+	} else { // Statements have become final while its last ledger was unread.
+		moved.EndedIn = max(moved.EndedIn, p.UnreadUntil)
 	}
 	return moved, stageOf(p.Status).isOnLedger() && p.Source != payments.Tx{} // No block has an orphan leaving the treasury.
 }

@@ -33,7 +33,9 @@ func paymentFormat(c *coder, p *Payment) {
 		number(c, &p.lag)
 		number(c, &p.stamp)
 	}
-	requestFormat(c, &p.Request)
+	if requestFormat(c, &p.Request); p.Request.Onward != "" {
+		number(c, &p.LastChain)
+	}
 }
 
 // flaggedQueue codes a queue and up to four flags in one byte. Rows of schemas 1 and 2 have the queue alone.
@@ -60,9 +62,12 @@ func requestFormat(c *coder, r *payments.Request) {
 	text(c, &r.Speed)
 	text(c, &r.LedgerReference)
 	optional(c, &r.Order, orderFormat)
-	hasFee := r.FillFeeBps != 0
-	if c.flag(&r.ContractAccount, &r.Row, &hasFee, &r.InstantOnly); hasFee {
+	hasFee, isOnward := r.FillFeeBps != 0, r.Onward != ""
+	if c.flag(&r.ContractAccount, &r.Row, &hasFee, &r.InstantOnly, &isOnward); hasFee {
 		number(c, &r.FillFeeBps)
+	}
+	if isOnward {
+		text(c, &r.Onward)
 	}
 	text(c, &r.Reference)
 	names := slices.Sorted(maps.Keys(r.Metadata))
@@ -108,13 +113,14 @@ func orderFormat(c *coder, a *client.Authorization) {
 // batchFormat is the part of a batch that never changes.
 func batchFormat(c *coder, b *Batch) {
 	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != reads.Tag{} })
-	hasNotes, hasTerms := len(b.Notes) > 0, b.Terms != Terms{}
+	haveTerms := slices.ContainsFunc(b.Members, func(m Member) bool { return m.LastChain != 0 || m.FeeTo != common.Address{} })
+	hasNotes, hasTerms := len(b.Notes) > 0, b.Terms != Terms{} || haveTerms
 	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes, &hasTerms); hasNotes {
 		text(c, &b.Notes)
 	}
 	if hasTerms {
 		number(c, &b.FillFeeBps)
-		c.flag(&b.AreRows)
+		c.flag(&b.AreRows, &haveTerms)
 	}
 	c.array(b.Link.Previous[:])
 	c.array(b.Link.ID[:])
@@ -129,7 +135,10 @@ func batchFormat(c *coder, b *Batch) {
 		c.like(m.Sender[:], last.Sender[:])
 		c.like(m.Recipient[:], m.Sender[:])
 		number(c, &m.Amount)
-		c.like(m.Ref[:], last.Ref[:])
+		if c.like(m.Ref[:], last.Ref[:]); haveTerms {
+			number(c, &m.LastChain)
+			c.like(m.FeeTo[:], last.FeeTo[:])
+		}
 		last = m
 	})
 }
@@ -167,12 +176,14 @@ type progressSeries struct {
 	distinct []payments.Progress
 	indexes  map[payments.Progress]int
 	index    int
-	transfer uint64
+	// transfer and secondLeg are the last numbers.
+	transfer, secondLeg uint64
 }
 
 func (s *progressSeries) next(c *coder, p *payments.Progress) {
 	shared := *p
 	shared.Transfer.Number, shared.Fill.Fee, shared.Fill.Received = 0, 0, 0
+	shared.SecondLeg.Transfer.Number, shared.FeePaid = 0, min(p.FeePaid, 1)
 	if !c.isReading {
 		s.find(shared)
 	}
@@ -191,6 +202,12 @@ func (s *progressSeries) next(c *coder, p *payments.Progress) {
 		number(c, &p.Fill.Fee)
 		number(c, &p.Fill.Received)
 	}
+	if p.SecondLeg != (payments.SecondLeg{}) {
+		near(c, &p.SecondLeg.Transfer.Number, &s.secondLeg)
+	}
+	if p.FeePaid != 0 {
+		number(c, &p.FeePaid)
+	}
 }
 
 func (s *progressSeries) find(shared payments.Progress) {
@@ -208,27 +225,43 @@ func (s *progressSeries) find(shared payments.Progress) {
 func progressFormat(c *coder, p *payments.Progress) {
 	text(c, &p.Status)
 	reasonFormat(c, &p.Reason)
-	leg := path.Join(p.Transfer.Route, string(p.Transfer.Direction)) // The first route has no name here.
-	if text(c, &leg); c.isReading {
-		route, direction := path.Split(leg)
-		p.Transfer.Route, p.Transfer.Direction = strings.TrimSuffix(route, "/"), protocol.Direction(direction)
-	}
-	number(c, &p.Transfer.Lane)
-	for _, tx := range []*payments.Tx{&p.Source, &p.Destination} {
-		c.array(tx.Hash[:])
-		number(c, &tx.Block)
-	}
+	laneFormat(c, &p.Transfer)
+	txFormat(c, &p.Source)
+	txFormat(c, &p.Destination)
+	hasGoneOn, hasFee := p.SecondLeg != payments.SecondLeg{} || p.UnreadUntil != 0, p.FeePaid != 0
 	isShort, isFilled := p.PaidOut != nil, p.Fill.Tx != payments.Tx{}
-	if c.flag(&isShort, &isFilled, &p.Fill.Final); isShort {
+	if c.flag(&isShort, &isFilled, &p.Fill.Final, &hasGoneOn, &hasFee); isShort {
 		p.PaidOut = cmp.Or(p.PaidOut, new(protocol.Amount))
 		number(c, p.PaidOut)
 	}
 	if isFilled {
 		c.array(p.Fill.Filler[:])
-		c.array(p.Fill.Tx.Hash[:])
-		number(c, &p.Fill.Tx.Block)
+		txFormat(c, &p.Fill.Tx)
+	}
+	if hasGoneOn {
+		laneFormat(c, &p.SecondLeg.Transfer)
+		txFormat(c, &p.SecondLeg.Source)
+		number(c, &p.UnreadUntil)
+	}
+	if hasFee {
+		number(c, &p.FeePaid)
 	}
 	asOfFormat(c, &p.AsOf)
+}
+
+// laneFormat is a transfer's ID without its number.
+func laneFormat(c *coder, id *transfer.ID) {
+	leg := path.Join(id.Route, string(id.Direction)) // The first route has no name here.
+	if text(c, &leg); c.isReading {
+		route, direction := path.Split(leg)
+		id.Route, id.Direction = strings.TrimSuffix(route, "/"), protocol.Direction(direction)
+	}
+	number(c, &id.Lane)
+}
+
+func txFormat(c *coder, tx *payments.Tx) {
+	c.array(tx.Hash[:])
+	number(c, &tx.Block)
 }
 
 func asOfFormat(c *coder, at *transfer.AsOf) {

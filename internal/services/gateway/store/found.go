@@ -23,6 +23,7 @@ type Likeness struct {
 	Recipient common.Address
 	Amount    protocol.Amount
 	Text      common.Hash // the Ref of its ledger reference, if it has one
+	LastChain uint64      // of an onward payment
 }
 
 // Found is a payment that a recovery found in a final block, and whose request the database lacks or takes to be unsent.
@@ -56,7 +57,7 @@ func FoundOf(side protocol.Side, p reads.TaggedPayment) Found {
 	} else if side == protocol.Brindle {
 		queue = Burns
 	}
-	likeness := Likeness{Queue: queue, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
+	likeness := Likeness{Queue: queue, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount, LastChain: p.LastChain}
 	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
 		likeness.Text = p.Ref
 	}
@@ -64,8 +65,10 @@ func FoundOf(side protocol.Side, p reads.TaggedPayment) Found {
 }
 
 func likenessFormat(c *coder, l *Likeness) {
-	hasTail := l.Tail != reads.Tag{}
-	flaggedQueue(c, &l.Queue, &hasTail)
+	hasTail, isOnward := l.Tail != reads.Tag{}, l.LastChain != 0
+	if flaggedQueue(c, &l.Queue, &hasTail, &isOnward); isOnward {
+		number(c, &l.LastChain)
+	}
 	if c.array(l.Tag[:]); hasTail {
 		c.array(l.Tail[:])
 	}
@@ -81,7 +84,7 @@ func foundFormat(c *coder, f *Found) {
 }
 
 func (p Payment) likeness() Likeness {
-	l := Likeness{Queue: p.Queue, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: OrderOf(p.Request).Debit()}
+	l := Likeness{Queue: p.Queue, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: OrderOf(p.Request).Debit(), LastChain: p.LastChain}
 	if p.Request.LedgerReference != "" {
 		l.Text = client.Text(p.Request.LedgerReference).Ref()
 	}
@@ -302,7 +305,7 @@ func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, re
 		if i < 0 {
 			i, batches = len(batches), append(batches, Batch{Queue: f.sentIn(), After: f.Block - 1, IsCarried: true})
 		}
-		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref}
+		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref, LastChain: f.LastChain}
 		batches[i].Members = append(batches[i].Members, member)
 	}
 	return batches, rest

@@ -45,15 +45,17 @@ func (r Queue) IsSponsored() bool { return r >= SponsoredDeposits }
 
 // Payment is what was acknowledged. It never changes.
 type Payment struct {
-	Seq      int64 // its place in the order of arrival
-	ID       ID
-	Account  string // "" for the one that has no name
-	Key      string
-	Queue    Queue
-	Request  payments.Request
-	Caller   string // the name of the API key
-	Created  time.Time
-	IsRefill bool
+	Seq     int64 // its place in the order of arrival
+	ID      ID
+	Account string // "" for the one that has no name
+	Key     string
+	Queue   Queue
+	Request payments.Request
+	// LastChain is the chain ID of the ledger that the Request's own Onward names.
+	LastChain uint64
+	Caller    string // the name of the API key
+	Created   time.Time
+	IsRefill  bool
 	// HasOwnID is false for a payment that was first accepted under schema 1 or 2, and so is shown with its key's ID.
 	HasOwnID bool
 	// Deferral is no part of what was acknowledged. Due sets it to why the payment was deferred.
@@ -72,22 +74,34 @@ type Member struct {
 	Recipient common.Address
 	Amount    protocol.Amount
 	Ref       common.Hash
+	// LastChain is set if it is an onward burn, and FeeTo if it is an order with a fee.
+	LastChain uint64
+	FeeTo     common.Address
 	Progress  payments.Progress
 }
 
 // AsMember returns a customer's order as it joins a batch.
 func (p *Payment) AsMember() Member {
 	order := p.Request.Order
-	return Member{
+	return p.withTerms(Member{
 		Seq: p.Seq, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
 		Progress: payments.Progress{Status: payments.Sending},
+	})
+}
+
+// withTerms adds to a member what its payment says of its last ledger and its fee.
+func (p *Payment) withTerms(m Member) Member {
+	if m.LastChain = p.LastChain; p.Request.Order != nil {
+		m.LastChain, m.FeeTo = p.Request.Order.LastChain, p.Request.Order.FeeTo
 	}
+	return m
 }
 
 // OrderOf returns what a request asks of the treasury, without any number that the gateway gives it.
 func OrderOf(r payments.Request) client.Order {
 	return client.Order{
 		Direction: r.Direction, To: r.Recipient, Amount: r.Amount, Reference: r.LedgerReference, Fast: r.Speed == payments.Fast, FillFeeBps: r.FillFeeBps, IsRow: r.Row,
+		Onward: r.Onward,
 	}
 }
 

@@ -147,13 +147,17 @@ func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) 
 		Account: p.Account, Route: s.route.Name,
 		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Queue.Direction(), Speed: payments.Standard,
 		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
-		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
+		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Onward: p.Request.Onward, Progress: progress,
 	}
 	if shown.Transfer.Route = ""; !s.route.IsFirst && shown.Transfer.Direction != "" {
 		shown.Transfer.Route = s.route.Name
 	}
 	if order := p.Request.Order; order != nil {
 		shown.Sender, shown.Recipient, shown.Sponsored = order.From, order.To, true
+		shown.Onward, shown.RefundTo, shown.Fee = order.Onward, order.RefundTo, order.Fee
+	}
+	if shown.Onward != "" {
+		shown.RefundTo = cmp.Or(shown.RefundTo, shown.Sender)
 	}
 	if p.Queue == Instant {
 		shown.Speed, shown.AsDeposit = payments.Instant, wasInstant(ref)

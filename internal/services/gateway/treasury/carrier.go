@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -63,7 +64,8 @@ type carrier struct {
 type seriesFor struct {
 	lane int
 	// asked is the queue of their requests.
-	asked store.Queue
+	asked     store.Queue
+	lastChain uint64
 }
 
 // Queues implements dispatch.Carrier.
@@ -96,8 +98,9 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		return dispatch.Plan{Waiting: forSending}, nil
 	}
 	type kind struct {
-		terms store.Terms
-		asked store.Queue
+		terms     store.Terms
+		asked     store.Queue
+		lastChain uint64
 	}
 	var kinds []kind
 	members := map[kind][]store.Member{}
@@ -108,7 +111,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		case verdict.Err != nil:
 			c.setAside(&plan, queue, p, verdict, checked.Final)
 		default:
-			of := kind{store.Terms{FillFeeBps: orders[i].FillFeeBps, AreRows: orders[i].IsRow}, p.Queue}
+			of := kind{store.Terms{FillFeeBps: orders[i].FillFeeBps, AreRows: orders[i].IsRow}, p.Queue, p.LastChain}
 			if members[of] == nil {
 				kinds = append(kinds, of)
 			}
@@ -120,7 +123,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		rest, payable := members[of], make([]sending.LinkedOrder, len(members[of]))
 		for i := range rest {
 			if rest[i].Ref == (common.Hash{}) {
-				rest[i].Ref = reading.Reference{Numbered: c.nextNumber(queue, seriesFor{checked.Limits.LaneOf(rest[i].Amount), of.asked})}.Ref()
+				rest[i].Ref = reading.Reference{Numbered: c.nextNumber(queue, seriesFor{checked.Limits.LaneOf(rest[i].Amount), of.asked, of.lastChain})}.Ref()
 			}
 			payable[i] = orderOf(&rest[i])
 		}
@@ -156,7 +159,7 @@ func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Paym
 			plan.Dry = append(plan.Dry, p.Seq)
 		}
 		return
-	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, use != nil && !use.Final, verdict.Payer.Block > final:
+	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, verdict.Obstacle == sending.Unreadable, use != nil && !use.Final, verdict.Payer.Block > final:
 		until = deferral(p)
 	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), queue == store.Instant):
 		made := store.Batch{Queue: queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
@@ -201,7 +204,7 @@ func (c *carrier) nextNumber(queue store.Queue, kind seriesFor) transfer.Numbere
 
 // memberOf leaves the Ref zero if the payment has no ledger reference.
 func (c *carrier) memberOf(p *store.Payment, amount protocol.Amount) store.Member {
-	m := store.Member{Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: amount}
+	m := store.Member{Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: amount, LastChain: p.LastChain}
 	if p.Request.LedgerReference != "" {
 		m.Ref = client.Text(p.Request.LedgerReference).Ref()
 	}
@@ -245,6 +248,10 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 	}
 	linked := sending.LinkedBatch{Link: batch.Link, Instant: batch.Queue == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
 	linked.FillFeeBps, linked.Rows = batch.FillFeeBps, batch.AreRows
+	if len(orders) > 0 && batch.Members[0].LastChain != 0 {
+		last, _ := c.config.Client.Network.RouteTo(batch.Members[0].LastChain)
+		linked.Onward = cmp.Or(last.Name, "an unlisted route") // SECURITY: without a name they would be plain burns, and pay on the home ledger.
+	}
 	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
 		return c.delivered(ctx, number, after, repairedAt)
