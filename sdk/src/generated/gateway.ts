@@ -422,6 +422,7 @@ export interface components {
             metadata?: {
                 [key: string]: string;
             };
+            onward?: string;
             order?: components["schemas"]["Authorization"];
             recipient?: Hex;
             reference?: string;
@@ -487,6 +488,8 @@ export interface components {
             destination?: components["schemas"]["Tx"];
             /** @enum {string} */
             direction: "deposits" | "payouts";
+            fee?: string;
+            fee_paid?: string;
             fill?: components["schemas"]["Fill"];
             id: string;
             idempotency_key: string;
@@ -494,13 +497,16 @@ export interface components {
             metadata?: {
                 [key: string]: string;
             };
+            onward?: string;
             paid_out?: string;
             reason?: components["schemas"]["Reason"];
             recipient: Hex;
             ref?: Hex;
             reference?: string;
             refill?: boolean;
+            refund_to?: Hex;
             route: string;
+            second_leg?: components["schemas"]["SecondLeg"];
             sender: Hex;
             source?: components["schemas"]["Tx"];
             /** @enum {string} */
@@ -543,6 +549,7 @@ export interface components {
             metadata?: {
                 [key: string]: string;
             };
+            onward?: string;
             order?: components["schemas"]["Authorization"];
             recipient?: Hex;
             reference?: string;
@@ -562,6 +569,10 @@ export interface components {
             /** @enum {string} */
             action: "allow" | "deny";
             message?: string;
+        };
+        SecondLeg: {
+            source: components["schemas"]["Tx"];
+            transfer: string;
         };
         Statement: {
             /** @description The treasury's dollars. */
