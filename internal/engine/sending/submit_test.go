@@ -90,7 +90,11 @@ func TestOneBadOrderHoldsUpNoOtherAndEachLearnsItsResult(t *testing.T) {
 				orders[8].From = addresses[9] // It is forged, and comes before its victim's own order.
 
 				next, results := source.Tip().Number+1, w.SubmitBatch(w.ctx, sponsor, orders)
-				for i, why := range []string{"BadAuthorization", "zero address", "time is up", "has 0 on", "already paid 1.000001"} {
+				forged := "BadAuthorization"
+				if orders[0].Form == Packed { // It names no owner, so the client checks its signature.
+					forged = "has not signed it"
+				}
+				for i, why := range []string{forged, "zero address", "time is up", "has 0 on", "already paid 1.000001"} {
 					if err := results[i].Err; !errors.Is(err, reading.ErrRefused) || !strings.Contains(err.Error(), why) {
 						w.t.Errorf("order %d gave %v, and not a refusal that says %q", i, err, why)
 					}
