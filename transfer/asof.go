@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -65,8 +64,6 @@ func (a AsOf) Blocks(d protocol.Deployment) string {
 // that is given it sees the payment. Zero asks for nothing. In text it is "ashgrove:123", "brindle:456" or both with a comma.
 type MinBlock [len(protocol.Sides)]uint64
 
-var minBlockLedgers = map[string]protocol.Side{"ashgrove": protocol.Ashgrove, "brindle": protocol.Brindle}
-
 // MinBlockOn asks for a height of one ledger.
 func MinBlockOn(side protocol.Side, height uint64) (m MinBlock) {
 	m[side] = height
@@ -75,20 +72,14 @@ func MinBlockOn(side protocol.Side, height uint64) (m MinBlock) {
 
 // ParseMinBlock reads the form that String writes. If a ledger is named twice, the greater height counts, so a caller can
 // join the values of several payments with commas. Empty text asks for nothing.
-func ParseMinBlock(text string) (m MinBlock, _ error) {
-	if strings.TrimSpace(text) == "" {
-		return m, nil
+func ParseMinBlock(text string) (MinBlock, error) {
+	var heights Heights
+	if err := heights.UnmarshalText([]byte(text)); err != nil {
+		return MinBlock{}, err
 	}
-	for part := range strings.SplitSeq(text, ",") {
-		ledger, number, _ := strings.Cut(strings.TrimSpace(part), ":")
-		side, isLedger := minBlockLedgers[ledger]
-		height, err := strconv.ParseUint(number, 10, 63)
-		if !isLedger || err != nil {
-			return MinBlock{}, fmt.Errorf("%q is not a minimum block, such as ashgrove:123, brindle:456 or both with a comma", text)
-		}
-		m = m.Max(MinBlockOn(side, height))
-	}
-	return m, nil
+	only := protocol.OnlyRoute(protocol.Deployment{})
+	least, err := heights.ByRoute(protocol.Network{only}, "")
+	return least[only.Name], err
 }
 
 // Max returns the greater height of each ledger.

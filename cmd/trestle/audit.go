@@ -15,6 +15,7 @@ import (
 
 	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // auditFlags say what to audit, and how.
@@ -44,9 +45,11 @@ func auditCommand() *cobra.Command {
 			switch {
 			case err != nil:
 				return err
+			case len(routes) > 0 && f.endsBefore(f.where.least[routes[0].Name]):
+				return usageError(fmt.Errorf("a range ends before --min-block %s", f.where.minBlock))
 			case len(routes) == 1 && len(unlisted) == 0:
 				return f.auditOne(command, routes[0])
-			case f.brindle != blockRange{} || f.where.minBlock[protocol.Brindle] > 0:
+			case f.brindle != blockRange{}:
 				return usageError(errors.New("a destination's block numbers mean nothing on the others: name it with --route"))
 			}
 			return f.auditAll(command, routes)
@@ -62,12 +65,14 @@ func auditCommand() *cobra.Command {
 	return command
 }
 
+func (f *auditFlags) endsBefore(least transfer.MinBlock) bool {
+	return f.ashgrove.to != nil && (*f.ashgrove.to < least[protocol.Ashgrove] || *f.brindle.to < least[protocol.Brindle])
+}
+
 func (f *auditFlags) check() error {
-	switch least := f.where.minBlock; {
+	switch {
 	case (f.ashgrove.to == nil) != (f.brindle.to == nil):
 		return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
-	case f.ashgrove.to != nil && (*f.ashgrove.to < least[protocol.Ashgrove] || *f.brindle.to < least[protocol.Brindle]):
-		return usageError(fmt.Errorf("a range ends before --min-block %s", least))
 	case f.progressFile != "" && !f.full:
 		return usageError(errors.New("--progress-file goes with --full"))
 	}

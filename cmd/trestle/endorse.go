@@ -21,7 +21,7 @@ import (
 type endorser struct {
 	path, only, route string
 	sign              bool
-	minBlock          transfer.MinBlock
+	minBlock          transfer.Heights
 
 	config signer.Config
 	bridge admin.Bridge
@@ -62,6 +62,10 @@ func (e *endorser) openWith(load func(path string) (protocol.Network, error)) (e
 	if err != nil {
 		return usageError(err)
 	}
+	least, err := leastBlocks(e.minBlock, network, e.route)
+	if err != nil {
+		return err
+	}
 	served, err := e.config.Routes.Served(network, e.config.Brindle)
 	if err != nil {
 		return err
@@ -74,7 +78,7 @@ func (e *endorser) openWith(load func(path string) (protocol.Network, error)) (e
 		ethrpc.DialQuorum(route.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.DialQuorum(route.Brindle.ChainID, served[i].Table.URLs...))
 	// The nodes are held to the limit at which the signer itself abstains.
 	for side, nodes := range [...]signer.NodeConfig{e.config.Ashgrove, served[i].Table} {
-		e.bridge[side].Fresh = audit.Bounds{MaxAge: nodes.MaxHeadAge.Duration, MinBlock: e.minBlock[side]}
+		e.bridge[side].Fresh = audit.Bounds{MaxAge: nodes.MaxHeadAge.Duration, MinBlock: least[route.Name][side]}
 	}
 	if e.ends, err = e.bridge.Select(e.only); err != nil {
 		return usageError(err)

@@ -29,7 +29,8 @@ type bridgeFlags struct {
 	vault, minter     string
 	ashgrove, brindle []string
 	maxHeadAge        time.Duration
-	minBlock          transfer.MinBlock
+	minBlock          transfer.Heights
+	least             map[string]transfer.MinBlock // by route, once the network is loaded
 	// key is the configuration file's [key] table, if it has one.
 	key keys.Config
 	// network is set by open. It has one route unless a network file was given.
@@ -48,8 +49,17 @@ func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
 }
 
-func registerLeastBlocks(flags *pflag.FlagSet, least *transfer.MinBlock) {
-	flags.TextVar(least, "min-block", transfer.MinBlock{}, "answer only from these `blocks` or later ones, such as ashgrove:123,brindle:456")
+func registerLeastBlocks(flags *pflag.FlagSet, least *transfer.Heights) {
+	flags.TextVar(least, "min-block", transfer.Heights{}, "answer only from these `blocks` or later ones, by their ledgers' names, such as ethereum:123,base:456")
+}
+
+// leastBlocks returns what --min-block asks of each route.
+func leastBlocks(heights transfer.Heights, network protocol.Network, route string) (map[string]transfer.MinBlock, error) {
+	least, err := heights.ByRoute(network, route)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--min-block: %w", err))
+	}
+	return least, nil
 }
 
 func registerRoute(flags *pflag.FlagSet, route *string) {
@@ -104,16 +114,20 @@ func (f *bridgeFlags) dial(config client.Config, name string) (routeBridge, erro
 	contracts := admin.NewBridge(f.network, route,
 		ethrpc.DialQuorum(route.Ashgrove.ChainID, config.Ashgrove.URLs...), ethrpc.DialQuorum(route.Brindle.ChainID, config.Brindle.URLs...))
 	for side, nodes := range []client.NodeConfig{config.Ashgrove, config.Brindle} {
-		contracts[side].Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, nodes.MaxHeadAge.Duration), MinBlock: f.minBlock[side]}
-	}
-	if f.route == "" && !route.IsFirst { // --min-block is of the route that is named, or else of the first.
-		contracts[protocol.Brindle].Fresh.MinBlock = 0
+		contracts[side].Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, nodes.MaxHeadAge.Duration), MinBlock: f.least[route.Name][side]}
 	}
 	return routeBridge{route, contracts}, nil
 }
 
-// load reads the client's file, or makes its like from the flags. --brindle then lists the nodes of the route that --route names.
 func (f *bridgeFlags) load(ctx context.Context) (config client.Config, err error) {
+	if config, err = f.loadConfig(ctx); err == nil && len(f.minBlock) > 0 {
+		f.least, err = leastBlocks(f.minBlock, f.network, f.route)
+	}
+	return config, err
+}
+
+// loadConfig reads the client's file, or makes its like from the flags. --brindle then lists the nodes of the route that --route names.
+func (f *bridgeFlags) loadConfig(ctx context.Context) (config client.Config, err error) {
 	byFlags := f.deployment+f.vault+f.minter != "" || len(f.ashgrove)+len(f.brindle) > 0
 	if f.config == "" && !byFlags {
 		f.config = os.Getenv(clientFileVariable)

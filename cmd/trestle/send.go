@@ -81,9 +81,9 @@ func (*payee) Type() string { return "address" }
 
 // payment is the result of a deposit or a burn.
 type payment struct {
-	Reference   string            `json:"reference,omitempty"`
-	MinBlock    transfer.MinBlock `json:"min_block"`
-	OtherBridge common.Address    `json:"other_bridge,omitzero"`
+	Reference   string           `json:"reference,omitempty"`
+	MinBlock    transfer.Heights `json:"min_block"`
+	OtherBridge common.Address   `json:"other_bridge,omitzero"`
 	transfer.Transfer
 }
 
@@ -177,7 +177,7 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 	if paid.Stage != "" {
 		text = describe(w.file.Deployment, labelled(w.file.Network, paid)...)
 	}
-	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block), sent.OtherBridge, paid}, text); err != nil {
+	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block).Named(w.Route()), sent.OtherBridge, paid}, text); err != nil {
 		return err
 	}
 	return s.verdict(paid)

@@ -19,6 +19,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -39,7 +40,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 	var w wallet
 	var path, route string
 	var timeout time.Duration
-	var least transfer.MinBlock
+	var least transfer.Heights
 	flags := command.Flags()
 	flags.StringVar(&path, "config", "", "the client's TOML `file` (default $"+clientFileVariable+", or client.toml)")
 	registerRoute(flags, &route)
@@ -78,14 +79,26 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
-		if least != (transfer.MinBlock{}) {
-			if err := w.Await(ctx, least); err != nil {
-				return err
-			}
+		if err := w.reach(ctx, least, route); err != nil {
+			return err
 		}
 		return run(ctx, &w, args)
 	}
 	return command
+}
+
+// reach waits for the blocks of --min-block, on the command's route and on any other whose destination it names.
+func (w *wallet) reach(ctx context.Context, heights transfer.Heights, about string) error {
+	byRoute, err := leastBlocks(heights, w.file.Network, about)
+	for name, least := range byRoute {
+		if err == nil && (name == w.Route().Name || least[protocol.Brindle] > 0) {
+			var on *client.Client
+			if on, err = w.On(name); err == nil {
+				err = on.Await(ctx, least)
+			}
+		}
+	}
+	return err
 }
 
 // key unlocks the key for a command that is not a payment.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,17 +103,22 @@ func (s *server) behind() error {
 
 func (s *server) asOf(tips index.Tips) AsOf { return AsOf{tips.AsOf(), s.behindAt(tips) != nil} }
 
-func (r Since) least() (transfer.MinBlock, error) {
-	least, err := transfer.ParseMinBlock(r.MinBlock)
-	if err != nil {
-		return least, huma.Error422UnprocessableEntity("The min_block is wrong: " + err.Error() + ".")
+func (r Since) least(s *server) (transfer.MinBlock, error) {
+	if r.MinBlock == "" {
+		return transfer.MinBlock{}, nil
 	}
-	return least, nil
+	var heights transfer.Heights
+	err := heights.UnmarshalText([]byte(r.MinBlock))
+	byRoute, unknown := heights.ByRoute(s.routes.network, s.route.Name)
+	if err = cmp.Or(err, unknown); err != nil {
+		return transfer.MinBlock{}, huma.Error422UnprocessableEntity("The min_block is wrong: " + err.Error() + ".")
+	}
+	return byRoute[s.route.Name], nil
 }
 
 // catchUpTo waits briefly until the index has a request's min_block.
 func (s *server) catchUpTo(ctx context.Context, request request) error {
-	least, err := request.least()
+	least, err := request.least(s)
 	if err != nil {
 		return err
 	}
@@ -148,7 +154,7 @@ func (s *server) reach(ctx context.Context, least transfer.MinBlock, newest func
 
 func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
 	if blocks := tips.AsOf(); !blocks.Reaches(least) {
-		return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least))
+		return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least.Named(s.route)))
 	}
 	return nil
 }

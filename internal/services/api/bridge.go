@@ -59,10 +59,16 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	if at := forecast.quote(lane, amount); !at.IsZero() && !q.Closed {
 		q.WaitSeconds = new(float64(at.Unix() - forecast.now.Unix()))
 	}
+	if request.Onward != "" {
+		isConnected, err := s.isConnected(ctx, tips, request)
+		if q.Connected = &isConnected; err != nil {
+			return Quote{}, err
+		}
+	}
 	if request.Recipient != "" {
 		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips, common.HexToAddress(request.Recipient))
 	}
-	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused)
+	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused) || (q.Connected != nil && !*q.Connected)
 	mint := tips[protocol.Brindle].State
 	suitsToken := mint.MintStop == "" && (side == protocol.Brindle || !source.TokenStopped && forecast.queue.Total()+amount <= mint.MintRoom)
 	q.Fits = capWait == 0 && !isRefused && suitsToken

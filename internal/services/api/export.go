@@ -62,7 +62,7 @@ func (s *server) exportTransaction(ctx context.Context, request *transactionExpo
 func (s *server) export(
 	ctx context.Context, request request, sought string, look func(*index.Snapshot, index.Bookmark) (index.Page, error),
 ) (*huma.StreamResponse, error) {
-	least, err := request.least()
+	least, err := request.least(s)
 	if err := cmp.Or(err, s.limiter.admitExport(ctx)); err != nil {
 		return nil, err
 	}

@@ -128,7 +128,7 @@ func (s *server) governance(ctx context.Context, request *Since) (g Governance, 
 		g.AsOf = s.asOf(blocks)
 		return blocks, nil
 	}
-	least, err := request.least()
+	least, err := request.least(s)
 	if err == nil {
 		err = s.reach(ctx, least, newest)
 	}

@@ -14,12 +14,12 @@ import (
 
 // Since holds the parameter of every request. It is exported because huma ignores unexported embedded fields.
 type Since struct {
-	MinBlock string `query:"min_block" maxLength:"200" example:"ashgrove:123,brindle:456" doc:"The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503."`
+	MinBlock string `query:"min_block" maxLength:"200" example:"ashgrove:123,brindle:456" doc:"The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503."`
 }
 
 // request is any type that embeds Since.
 type request interface {
-	least() (transfer.MinBlock, error)
+	least(*server) (transfer.MinBlock, error)
 }
 
 // Paging holds the parameters of every list.
@@ -96,6 +96,7 @@ type quoteRequest struct {
 	Amount    string             `query:"amount" pattern:"^[0-9]{1,12}(\\.[0-9]{1,6})?$" required:"true" example:"12.50" doc:"In dollars."`
 	Recipient string             `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
 	Lifetime  uint32             `query:"lifetime" minimum:"900" doc:"The seconds after which the deposit would be refunded. The default is an hour, and over 26 hours counts as 26."`
+	Onward    string             `query:"onward" maxLength:"32" example:"cedar" doc:"The ledger to which a burn would go on. The quote is still its first leg's, so ask that route for the deposit's."`
 	Since
 }
 

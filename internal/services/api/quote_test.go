@@ -1,10 +1,12 @@
 package api
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -60,4 +62,22 @@ func TestAVoidDepositDoesNotMakeTheOneAheadOfItFit(t *testing.T) {
 	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
 		t.Errorf("the quote is %+v", q)
 	}
+}
+
+func TestAQuoteSaysWhetherTwoRoutesAreConnected(t *testing.T) {
+	r := startReplica(t)
+	second := evmtest.Deployment(common.Address{0x2d}, 1, audittest.SecondChain)
+	r.routes.network = append(r.routes.network, protocol.Route{Name: "cedar", Home: r.route.Home, Deployment: second})
+	const onward = "/v1/quote?amount=5&direction=payouts&onward="
+	for _, want := range []bool{false, true} {
+		if want {
+			r.AddRoute()
+		}
+		r.index()
+		if q := fetch[Quote](r, onward+"cedar"); *q.Connected != want || q.Fits != want {
+			t.Errorf("connected is %t and fits is %t", *q.Connected, q.Fits)
+		}
+	}
+	r.refuses(onward+"elm", http.StatusUnprocessableEntity, "the routes are brindle, cedar")
+	r.refuses(onward+"brindle", http.StatusUnprocessableEntity, "another route")
 }

@@ -41,18 +41,19 @@ type server struct {
 	// public is operations with its guard, and the web app.
 	public, operations http.Handler
 
-	ledgers   [2]*indexedLedger
-	tallies   [2]*signatureTally // by source
-	measured  atomic.Pointer[measurement]
-	governed  [2]atomic.Pointer[governanceReading]
-	changed   broadcast
-	receipts  *lru.Cache[common.Hash, keptReceipt]
-	ancestors *lru.Cache[ancestor, ethrpc.Header]
-	paidTexts *lru.Cache[paidText, *InstantPayment]
-	pages     *lru.TwoQueueCache[request, *keptPage]
-	limiter   *limiter
-	webhooks  []*webhookSource
-	fanOut    fanOut
+	ledgers     [2]*indexedLedger
+	tallies     [2]*signatureTally // by source
+	measured    atomic.Pointer[measurement]
+	governed    [2]atomic.Pointer[governanceReading]
+	changed     broadcast
+	receipts    *lru.Cache[common.Hash, keptReceipt]
+	ancestors   *lru.Cache[ancestor, ethrpc.Header]
+	paidTexts   *lru.Cache[paidText, *InstantPayment]
+	connections *lru.Cache[connection, bool]
+	pages       *lru.TwoQueueCache[request, *keptPage]
+	limiter     *limiter
+	webhooks    []*webhookSource
+	fanOut      fanOut
 
 	lookUpReads, streamReads, webhookReads, exportReads, reportReads, neighbourReads turn
 }
@@ -68,6 +69,7 @@ func (rs *routeSet) newServer(config Config, route protocol.Route, store *index.
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The sizes are positive.
 	s.ancestors, _ = lru.New[ancestor, ethrpc.Header](keptAncestors)
 	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)
+	s.connections, _ = lru.New[connection, bool](keptConnections)
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
 	s.exportReads, s.reportReads, s.neighbourReads = newTurn(), make(turn, reportReaders), make(turn, neighbourReaders)

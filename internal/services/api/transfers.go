@@ -84,7 +84,7 @@ func areFinal(transfers []Transfer) bool {
 func (s *server) readPage(
 	ctx context.Context, request request, lasts func([]Transfer) bool, look func(*index.Snapshot) (index.Page, error),
 ) (TransferPage, error) {
-	least, err := request.least()
+	least, err := request.least(s)
 	if err != nil {
 		return TransferPage{}, err
 	}

@@ -162,6 +162,7 @@ type Quote struct {
 	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that is to replace the source's end."`
 	Ratio            *Ratio          `json:"ratio,omitempty" doc:"Once a loss is shared, a payout is sent at this ratio."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: getDeadEnds lists it, or a deposit to it would be refunded, or a payout owed."`
+	Connected        *bool           `json:"connected,omitempty" doc:"If onward was given: the admin lets this route's burns go on to that ledger. Otherwise one is refused, or ends as dollars on the home ledger."`
 	Minimum          protocol.Amount `json:"minimum"`
 	Maximum          protocol.Amount `json:"maximum"`
 	FeeWei           string          `json:"fee_wei" pattern:"^[0-9]+$" doc:"The lane's fee, to send along in the source's native token. Tokens cross one for one, unless there is a ratio."`

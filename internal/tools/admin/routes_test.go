@@ -61,7 +61,7 @@ func TestAFurtherRoutesCommandsNameItsOwnLedger(t *testing.T) {
 			contract.Route.Name, contract.Route.IsFirst = "cedar", false
 			contract.Network = protocol.Network{{Name: "base", IsFirst: true}, contract.Route}
 		}
-		if said := run(SetCheckpointSize(w.ends, 77), false); !strings.Contains(said, "--route cedar --min-block brindle:") {
+		if said := run(SetCheckpointSize(w.ends, 77), false); !strings.Contains(said, "--min-block cedar:") {
 			w.t.Errorf("the block is not said to be cedar's:\n%s", said)
 		}
 	})

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,7 +15,6 @@ import (
 
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/service"
-	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -79,21 +79,15 @@ func (s *sender) noteWritten(contract *Contract, block uint64) {
 	}
 }
 
-// sayMinBlock is silent after calls on several destinations, since the flag has room for one.
 func (s *sender) sayMinBlock() {
-	var least transfer.MinBlock
-	var route string // Without it, the destination's height would be asked of the first route's ledger.
+	least := transfer.Heights{}
 	for contract, block := range s.written {
-		if contract.Side == protocol.Brindle && least[protocol.Brindle] != 0 {
-			return
+		if ledger := cmp.Or(contract.Route.Ledger(contract.Side), contract.Side.String()); block > 0 {
+			least[ledger] = max(least[ledger], block)
 		}
-		if contract.Side == protocol.Brindle && len(contract.Network) > 1 && !contract.Route.IsFirst {
-			route = "--route " + contract.Route.Name + " "
-		}
-		least[contract.Side] = max(least[contract.Side], block)
 	}
-	if least != (transfer.MinBlock{}) {
-		s.say("A command that is given %s--min-block %s sees these calls.", route, least)
+	if len(least) > 0 {
+		s.say("A command that is given --min-block %s sees these calls.", least)
 	}
 }
 

@@ -973,6 +973,8 @@ export interface components {
              * @description Blocks to wait for on the source. With a finality_tag, this is how far the tag is behind now.
              */
             confirmations: number;
+            /** @description If onward was given: the admin lets this route's burns go on to that ledger. Otherwise one is refused, or ends as dollars on the home ledger. */
+            connected?: boolean;
             /** @description The reason, in words for a customer. */
             explanation: string;
             /** @description The lane's fee, to send along in the source's native token. Tokens cross one for one, unless there is a ratio. */
@@ -1410,7 +1412,7 @@ export interface operations {
     getCaps: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1471,7 +1473,7 @@ export interface operations {
             query: {
                 /** @description Up to 75, joined by commas. */
                 addresses: Hex;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1530,7 +1532,7 @@ export interface operations {
     getDeployment: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1593,7 +1595,7 @@ export interface operations {
                 address?: Hex;
                 /** @description The id of the last message received, from any replica. Without it the stream starts now. */
                 after?: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: {
@@ -1664,7 +1666,7 @@ export interface operations {
     getGovernance: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1726,7 +1728,7 @@ export interface operations {
                 sender: Hex;
                 /** @description The hashes of up to 50 texts, joined by commas. */
                 refs: Hex;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1785,7 +1787,7 @@ export interface operations {
     getLatency: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1850,7 +1852,9 @@ export interface operations {
                 recipient?: Hex;
                 /** @description The seconds after which the deposit would be refunded. The default is an hour, and over 26 hours counts as 26. */
                 lifetime?: number;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The ledger to which a burn would go on. The quote is still its first leg's, so ask that route for the deposit's. */
+                onward?: string;
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1917,7 +1921,7 @@ export interface operations {
                 number?: string;
                 /** @description The series of number. Without it, that is the series named default. */
                 series?: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -1976,7 +1980,7 @@ export interface operations {
     getReserves: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2082,7 +2086,7 @@ export interface operations {
     getSigners: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2146,7 +2150,7 @@ export interface operations {
                 from: string;
                 /** @description The first second after the period. */
                 to: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2214,7 +2218,7 @@ export interface operations {
     getStatus: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2276,7 +2280,7 @@ export interface operations {
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2359,7 +2363,7 @@ export interface operations {
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2430,7 +2434,7 @@ export interface operations {
     exportTransaction: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2531,7 +2535,7 @@ export interface operations {
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2618,7 +2622,7 @@ export interface operations {
                 stage?: string;
                 /** @description If true, only the transfers that are late. */
                 late?: boolean;
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2686,7 +2690,7 @@ export interface operations {
     getTransfer: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;
@@ -2767,7 +2771,7 @@ export interface operations {
     getRouteTransfer: {
         parameters: {
             query?: {
-                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                /** @description The least heights that as_of may have, by the ledgers' names. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
             header?: never;

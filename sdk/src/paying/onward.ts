@@ -10,7 +10,7 @@ import { type Head, headFor, readHead, refuse } from '../reading/head.ts'
 import { kindOf, statusOf } from '../reading/ledger.ts'
 import { admitAtSource, arrivalOf } from './admit.ts'
 import type { Subject } from './paid.ts'
-import { objectionIn, quoteOn } from './quotes.ts'
+import { notConnected, objectionIn, quoteOn } from './quotes.ts'
 
 /** The orders of one call share their last ledger and their refund address. */
 export async function admitOnward(trestle: Trestle, { source, from, orders }: Subject, head: Head): Promise<void> {
@@ -21,7 +21,7 @@ export async function admitOnward(trestle: Trestle, { source, from, orders }: Su
   }
   const [last, home] = [onRoute(trestle, onward), trestle.ledgers.deposits]
   const deposits = orders.map(({ to, amount, ignoreQueue }): Order => ({ direction: 'deposits', to, amount, ignoreQueue }))
-  const judge = (): Promise<void> => (home ? byNodes(trestle, home, last, deposits) : byApi(last, deposits))
+  const judge = (): Promise<void> => (home ? byNodes(trestle, home, last, deposits) : byApi(trestle, last, deposits))
   await source.unlessAborted(() =>
     judge().catch((cause) => {
       const { name } = last.deployment
@@ -48,7 +48,7 @@ async function byNodes(trestle: Trestle, home: Ledger, last: Trestle, deposits: 
   const args = [last.deployment.brindle.chain_id] as const
   const call = { address: forwarder, abi: forwarderAbi, functionName: 'routeTo', args, blockHash: head.hash } as const
   if (!isAddressEqual(await readContract(home.node, call), second.inbox)) {
-    refuse(head, 'cannot_go_on', 'The admin has not connected the two routes. Burn the tokens, and deposit the dollars.')
+    refuse(head, 'cannot_go_on', notConnected)
   }
   for (const order of deposits) admitAtSource(second, { ...status, ...features }, order, at)
   const arrival = await arrivalOf(
@@ -61,8 +61,9 @@ async function byNodes(trestle: Trestle, home: Ledger, last: Trestle, deposits: 
   for (const order of deposits) arrival.admit(order)
 }
 
-/** The API does not say whether the two routes are connected. */
-async function byApi(last: Trestle, deposits: Order[]): Promise<void> {
+async function byApi(first: Trestle, last: Trestle, deposits: Order[]): Promise<void> {
+  const burn = { direction: 'payouts', amount: (deposits[0] as Order).amount, onward: last.deployment.name } as const
+  if (!(await quoteOn(first.api, burn)).connected) throw new RefusedError(notConnected)
   for (const order of deposits) {
     const objection = objectionIn(await quoteOn(last.api, order), order)
     if (objection) throw new RefusedError(objection)

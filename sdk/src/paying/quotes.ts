@@ -29,8 +29,9 @@ export async function quoteOn(
   terms: Terms,
   { signal, minBlock }: Abortable & ReadOptions = {},
 ): Promise<Schemas['Quote']> {
-  const { direction, amount, to } = terms
-  const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to, lifetime: lifetimeOf(terms), min_block: minBlock }
+  const { direction, amount, to, onward } = terms
+  const asked = { direction, amount: fromUnits(toUnits(amount)), recipient: to, onward }
+  const query = { ...asked, lifetime: lifetimeOf(terms), min_block: minBlock }
   const found = await answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
     throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
   })
@@ -40,8 +41,11 @@ export async function quoteOn(
   return found
 }
 
-/** Says why a deposit with this quote would not be minted. */
+export const notConnected = 'The admin has not connected the two routes. Burn the tokens, and deposit the dollars.'
+
+/** Says why a deposit with this quote would not be minted, or an onward burn not go on. */
 export function objectionIn(quote: Schemas['Quote'], { ignoreQueue }: Pick<Terms, 'ignoreQueue'> = {}): string | undefined {
+  if (quote.connected === false) return notConnected
   if (quote.paused || quote.closed) return `That route is ${quote.paused ? 'paused' : 'closed to deposits'}.`
   if (quote.recipient_refused) return 'That ledger refuses to credit the recipient.'
   return quote.would_expire && !ignoreQueue ? "That route's queue is so long that it would be refunded." : undefined

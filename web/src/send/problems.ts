@@ -27,7 +27,7 @@ function roomProblem(quote: Schemas['Quote']): string | undefined {
 export function quoteProblems({ data, error }: Live<Quote>, order: Pick<Order, 'direction' | 'onward'>): Partial<Fields> {
   // The API refuses an amount that is out of range, and the SDK a recipient that is one of the bridge's contracts.
   if (error instanceof RefusedError) return { [error.cause instanceof ApiError ? 'amount' : 'to']: error.message }
-  const stop = data?.onward && objectionIn({ ...data.onward, recipient_refused: false })
+  const stop = data?.onward && objectionIn({ ...data.onward, recipient_refused: false, connected: data.connected })
   return {
     amount: stop
       ? `It could not go on to ${lastNameOf(order)}. ${stop}`
