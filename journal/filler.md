@@ -65,5 +65,4 @@ Seeds 200,000 to 209,999 pass. No seed found a fault in the filler within the br
 
 ## Not built
 
-- Three stolen keys can clear a fill with a forged entry of one unit. The book takes that for a repayment, so the limit does not count the loss. Finding it needs each delivered amount compared with the fill.
 - A price feed. `coin_price` is a setting.

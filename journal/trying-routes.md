@@ -20,7 +20,7 @@ The problem was that several paths had unit tests, and had never run on a networ
 At the end, `trestle status` and the API agreed on the 12 transfers that were compared and in a block, 18 statements passed `--check`, and the audit found both routes sound.
 The monitor paused nothing. [The admin's advice on blocks](bugs/route-names-1.md) named the wrong ledger.
 
-**The retry at another speed** is the loss that a filler accepts when a depositor replaces a deposit. No client can prevent it, since the ledger has lost the first deposit.
+**The retry at another speed** is the loss that a filler accepts when a depositor replaces a deposit. It seemed that no client could prevent it, which was [wrong](bugs/refill-speed.md).
 The explanation said that the filler is repaid "if the deposit is made again", which invited it. It now says that the speed and fee must be the same.
 
 **Names and labels.** One message could say "cedar" and "Cedar". A sentence about a transfer now uses the label for every ledger, and says "the route cedar" where it means the name.

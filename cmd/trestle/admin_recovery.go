@@ -53,7 +53,7 @@ func (c *console) repair() *cobra.Command {
 		func([]string) (admin.Task, error) { return repair.Task(), c.requireBoth("a repair") })
 	command.Flags().BoolVar(&repair.Force, "force", false, "plan even if the ledgers cannot tell whether some transfer has been carried out")
 	command.Flags().BoolVar(&repair.NoRefill, "no-refill", false, "leave the Escrow short, for a loss that a wind-down will share")
-	command.Flags().BoolVar(&repair.KeepFees, "keep-fees", false, "do not raise the fees by a gwei, because no reorg has dropped a delivered transfer")
+	command.Flags().BoolVar(&repair.KeepFees, "keep-fees", false, "do not raise the fees, because no reorg has dropped a delivered transfer")
 	command.Flags().BoolVar(&check, "check", false, "only verify that the scheduled repair is the one that the ledgers give")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {

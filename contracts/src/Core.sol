@@ -42,12 +42,13 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
     bytes32 internal immutable FINGERPRINT;
 
     IControls.Pause internal _pause;
-    // These five share a slot, because every transfer reads them together.
+    // These six share a slot, because every transfer reads them together.
     bool internal _paused;
     IControls.Phase internal _phase;
     Intake internal _intake;
     uint40 internal _minimum;
-    uint192 internal _feesGwei; // Each lane has 64 bits. An array would take a slot of its own.
+    uint24 internal _feeMark;
+    uint168 internal _feesGwei; // Each lane has 56 bits. An array would take a slot of its own.
     address internal _feeRecipient;
     bool internal _onwardOpen;
     IOutbox.Confirmations internal _confirmations;
@@ -111,9 +112,11 @@ abstract contract Core is Governed, Clock, ReentrancyGuardTransient {
         }
     }
 
-    function _feeGwei(uint8 lane) internal view returns (uint64) {
-        // forge-lint: disable-next-line(unsafe-typecast)
-        return uint64(_feesGwei >> (uint256(lane) << 6));
+    function _feeGwei(uint8 lane) internal view returns (uint56) {
+        unchecked {
+            // forge-lint: disable-next-line(unsafe-typecast)
+            return uint56(_feesGwei >> uint256(lane) * 56);
+        }
     }
 
     function _checkRunning() internal view {

@@ -26,4 +26,8 @@ contract Fills is IFills, Record {
         (filler, taken) = (found.filler, found.unpaid & wanted);
         fillOf[lot] = taken == found.unpaid ? Fill(address(0), 0) : Fill(filler, found.unpaid ^ taken);
     }
+
+    function firstFilled(bytes32[] calldata lots) external view returns (uint256 index) {
+        while (index < lots.length && fillOf[lots[index]].unpaid == 0) index++;
+    }
 }

@@ -125,7 +125,7 @@ abstract contract Outbox is Core {
 
     function _fee(uint8 lane) internal view returns (uint256) {
         unchecked {
-            return uint256(_feeGwei(lane)) * 1 gwei;
+            return uint256(_feeGwei(lane)) * 1 gwei + _feeMark;
         }
     }
 

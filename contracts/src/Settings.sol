@@ -34,6 +34,12 @@ abstract contract Settings is IGoverned, IOutbox, Outbox {
         _setTerms(newTerms);
     }
 
+    /// @dev SECURITY: `count` transfers pay whole gwei and `count` marks. Two marks give one sum only if `count` times
+    /// their difference is a multiple of a billion, and no transaction holds 100,000 transfers.
+    function markFees() external timelocked {
+        emit FeesMarked(++_feeMark);
+    }
+
     function setConfirmations(uint32[3] calldata newConfirmations) external timelocked {
         uint64 changedAt = _confirmations.changedAt;
         // The rule that is about to be forgotten must make no difference any longer, or a final entry could cease to be.
@@ -54,7 +60,7 @@ abstract contract Settings is IGoverned, IOutbox, Outbox {
     }
 
     function terms() external view returns (Terms memory) {
-        return Terms(_minimum, [_feeGwei(0), _feeGwei(1), _feeGwei(2)], _feeRecipient);
+        return Terms(_minimum, [uint64(_feeGwei(0)), _feeGwei(1), _feeGwei(2)], _feeRecipient);
     }
 
     function confirmations() external view returns (Confirmations memory) {
@@ -95,13 +101,18 @@ abstract contract Settings is IGoverned, IOutbox, Outbox {
         }
         _confirmations = old.confirmations();
         _setTerms(old.terms());
+        // SECURITY: the reorg that a mark answers may have dropped this very handover, and transfers after it.
+        // forge-lint: disable-next-line(unsafe-typecast)
+        _feeMark = uint24(old.feeFor(1) % 1 gwei);
     }
 
     function _setTerms(Terms memory wanted) private {
         if (wanted.minimum == 0 || wanted.minimum > MAX_AMOUNT) revert AmountOutOfRange(wanted.minimum, 1, MAX_AMOUNT);
         if (wanted.feeRecipient == address(0)) revert BadFeeRecipient();
         _minimum = uint40(wanted.minimum);
-        _feesGwei = wanted.feesGwei[0] | uint192(wanted.feesGwei[1]) << 64 | uint192(wanted.feesGwei[2]) << 128;
+        uint64[3] memory fees = wanted.feesGwei;
+        if (fees[0] | fees[1] | fees[2] > type(uint56).max) revert FeeOutOfRange();
+        _feesGwei = fees[0] | uint168(fees[1]) << 56 | uint168(fees[2]) << 112;
         _feeRecipient = wanted.feeRecipient;
         emit TermsSet(wanted);
     }

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/tools/admin -count 1 -run TestACutJustBeforeThePauseLetsNoDroppedTransactionPayAgain
 
 # If the fees changed around a too-deep reorg, a dropped transaction can meet its old fee again
@@ -16,11 +16,16 @@ By reading, a larger cut has the same result once the admin raises the fee back,
 | The repair goes above every fee that the ledger has logged | That needs an unbounded search of logs, and misses a fee that only the lost branch had |
 | `terms` needs `--force` for any change of a fee after a repair | It leaves the repair's own rise, and an admin who must always force learns nothing from it |
 
-Ends that bind a direct transfer to the last repair, as they bind an order, close it. [yard-1c](yard-1c.md) says why today's cannot.
+**Fix.** Terms are whole gwei, so a fee's last nine digits were free. The new ends keep a *mark* there, in the slot that every transfer reads anyway. `markFees` adds one, nothing lowers it, and a successor takes it over.
+`repair` calls it in place of raising the terms. A call of n transfers pays whole gwei and n marks, so an old payment fits a new mark only if n times their difference is a multiple of a billion. No transaction holds 100,000 transfers, so that takes 10,000 repairs.
+It does not matter what any branch's fees were, and `terms` needs no `--force` on these ends. A single transfer costs about 130 gas more.
 
-The new ends do not close it either. A batch is bound only if it is linked, and links would stop a sender's batches from running in any order. So unlinked batches, which payrolls send, and plain calls of `deposit` and `burn` keep the hole.
+| Also considered | Why not |
+| --- | --- |
+| The mark is the epoch, with no call | After a theft, which drops nothing, a bridge without fees could never be free again, and every caller that sends no value would break |
+| Low digits of the gwei | Two lanes' fees can change in opposite ways, and a batch of 100 cancels two digits |
+| A one-byte signature in the owner's own call | It was built and taken out. It cost 5,843 gas, and did nothing for unlinked batches |
 
-A single transfer can be bound, by any one-byte signature in the owner's own call. That was built, and taken out again. It cost 5,843 gas, which is 4.5% of a deposit and 6.4% of a burn.
-It gained nothing, since the clients' single transfers expire in an hour, and a repair waits for a timelock of at least a day.
+**The ends of 47ddc915 and before** cannot change, and keep the gwei. A dropped transaction names its end's address, so the runbook has such a bridge move before it resumes, if its fees changed around the reorg.
 
-**Way out.** If the fees changed around the reorg, compare the repair's new fees with the old ones. Where a lane's are equal, raise it again with `trestle admin terms` before the resume.
+**Cost.** After a marked repair the fee is never zero again, and the clients of 47ddc915, which work a fee out from the terms, are refused with `WrongFee`.

@@ -71,7 +71,7 @@ func TestARouteIsAddedConnectedRetiredAndPausedWithTheOthers(t *testing.T) {
 
 	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
 	defer func() { w.must(thaw()) }()
-	admin(network.GuardianKey, "pause", "--send").Expect(1, "ashgrove/brindle: done", "ashgrove/elm: done", "\nelm: done", "FAILED: brindle")
+	admin(network.GuardianKey, "pause", "--send", "--wait=false").Expect(1, "ashgrove/brindle: done", "ashgrove/elm: done", "\nelm: done")
 	admin(network.AdminKey, "status", "--route", "elm").Expect(0, "ashgrove/elm: paused", "\nelm: paused")
 	if !w.status(deployed.Ashgrove).Paused {
 		t.Error("the Vault of the dead ledger's route is not paused")

@@ -131,7 +131,7 @@ func TestPauseAndCancelDoNotWaitForALedgerThatIsDown(t *testing.T) {
 	w := start(t, ledgersOnly)
 	w.admin("Not executed yet", "set-guardian", somebody, "--send")
 	w.net.Process(w.net.Validators(protocol.Ashgrove)[0].Name).Kill()
-	w.adminFails("brindle: done", "pause", "--send")
+	w.adminFails("brindle: done", "pause", "--send", "--wait=false")
 	w.adminFails("brindle: done", "cancel-all", "--send", "--keystore", w.net.Keystore(network.GuardianKey))
 	w.admin("brindle: paused", "status", "--only", "brindle")
 }

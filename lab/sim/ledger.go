@@ -353,7 +353,7 @@ func (l *ledger) status() *bridge.Status { return l.statusAt(l.head()) }
 
 func (l *ledger) statusAt(b *block) *bridge.Status {
 	if b.status == nil {
-		b.status = new(bridge.Status(must.Get(bridge.Reader.UnpackStatus(must.Get(l.view(b, l.Reader, bridge.Reader.PackStatus(l.Inbox)))))))
+		b.status = &bridge.Status{IReaderStatus: must.Get(bridge.Reader.UnpackStatus(must.Get(l.view(b, l.Reader, bridge.Reader.PackStatus(l.Inbox)))))}
 	}
 	return b.status
 }

@@ -10,7 +10,7 @@ var fillerBugs = []plantedBug{
 	{"a filler that forgets the fills that it has replaced", filler + "account.go", "a.next, a.since = included, head", "a.next, a.since = included, head\nfor id, s := range a.signed { if s.nonce >= included { delete(a.signed, id) } }", "over its limit"},
 	{"a filler that ignores a stall", filler + "fill.go", "waited > f.Config.MaxStall.Duration", "false", "bad fill"},
 	{"a filler whose bookmark leaves out its losses", filler + "book.go", "newBookmark(b.blocks(), ", "newBookmark(nil, ", "over its limit|wrong books"},
-	{"a filler that takes a refund for a repayment", filler + "book.go", "maps.Copy(b.refunded, refunded)", "_ = refunded", "over its limit|wrong books"},
+	{"a filler that takes a refund for a repayment", filler + "book.go", "if !t.isRepaid {", "if false {", "over its limit|wrong books"},
 }
 
 // stagedFillerBugs need a state that few of those seeds reach.

@@ -132,6 +132,16 @@ const scenes: Record<string, () => Promise<void>> = {
     assert.deepEqual(await spent(), [4, 6])
   },
 
+  async 'filled and dropped'() {
+    const [trestle, order] = [connect(), deposit({ to, amount: '1', reference: 'dropped' })]
+    await change('fill')
+    const refusal = { code: 'already_filled', message: /fillFeeBps of 37/ }
+    await assert.rejects(send(trestle, { account, order }), refusal)
+    await assert.rejects(sendBatch(trestle, { account, orders: [{ ...order, fast: true }] }), refusal)
+    await assert.rejects(authorize(trestle, { account, order }), refusal)
+    await send(trestle, { account, order: { ...order, fast: true, fillFeeBps: 37 } })
+  },
+
   async 'move under a payment'() {
     const spent = await spending()
     await change('deploy a successor')

@@ -115,7 +115,10 @@ async function fastDeposits() {
 async function oneTextOnOneRoute() {
   const [account, to] = [wallet(2), stranger()]
   const order = deposit({ to, amount: '5', reference: 'rent' })
+  const authorization = await authorize(brindle, { account, order })
   const { source } = await pay(cedar, { account, order })
+  await assert.rejects(submit(brindle, { account, authorization }), conflict)
+  assert.equal((await submitBatch(brindle, { account, authorizations: [authorization] }))[0]?.error?.code, conflict.code)
   const used = [{ reference: 'rent', state: 'paid', tx: source.hash, to, amount: '5', route: 'cedar' }]
   const homeOnly = createTrestle({ network, api, ashgrove: nodes.ashgrove })
   await assert.rejects(send(homeOnly, { account, order }), { ...conflict, used })

@@ -84,4 +84,8 @@ interface IFills {
 
     /// @notice All is zero before a fill, and again once all of it has been taken.
     function fillOf(bytes32 lot) external view returns (address filler, uint96 unpaid);
+
+    /// @notice Returns the index of the first lot whose fill is not yet taken, or else their number. A sender asks it of
+    /// every lot that a deposit could have been, since a reorg that drops a deposit leaves no other trace of it.
+    function firstFilled(bytes32[] calldata lots) external view returns (uint256 index);
 }

@@ -34,6 +34,7 @@ interface IOutbox {
         uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes28 head, bytes items
     );
     event TermsSet(Terms terms);
+    event FeesMarked(uint24 mark);
     event ConfirmationsSet(uint32[3] confirmations);
 
     /// @dev In a group, the range is that of the first payment's lane.
@@ -45,11 +46,17 @@ interface IOutbox {
     error RepairNotNamed();
     error BadRoute();
     error BadFeeRecipient();
+    /// @dev A fee in gwei must fit 56 bits.
+    error FeeOutOfRange();
     error BadConfirmations();
     error ConfirmationsChangedRecently(uint64 changedAt);
 
     /// @notice Timelocked. Transfers that are already queued are not affected.
     function setTerms(Terms calldata newTerms) external;
+
+    /// @notice Timelocked. Adds a wei to the *mark*, which every fee has on top of its whole gwei, whatever the terms are
+    /// or become. So no transaction that paid its fees before this call can pay them after it. A successor keeps the mark.
+    function markFees() external;
 
     /// @notice Timelocked. The new confirmations apply to the entries of later blocks. A second change is refused
     /// until every entry from before the first is final under both rules, so that the state holds the rule for any entry.
@@ -58,7 +65,7 @@ interface IOutbox {
     /// @notice Sends the fees collected so far to the fee recipient. Anyone may call it.
     function sweepFees() external;
 
-    /// @notice The native token, in wei, that a transfer of `amount` must be sent with.
+    /// @notice The native token, in wei, that a transfer of `amount` must be sent with: its lane's fee and the mark.
     function feeFor(uint256 amount) external view returns (uint256);
 
     /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both

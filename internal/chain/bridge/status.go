@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
@@ -29,7 +28,11 @@ func (e MovedError) Error() string {
 func (MovedError) Unwrap() error { return ErrMoved }
 
 // Status is the state of one ledger's contracts at one block. Calls for the Vault or the Minter go to Contracts.Endpoint.
-type Status bindings.IReaderStatus
+type Status struct {
+	bindings.IReaderStatus
+	// FeeMark is the wei that every fee has on top of its Terms. Only ReadFeeMark sets it.
+	FeeMark uint64 `json:",omitempty"`
+}
 
 // Books are the sums of one ledger's custodian at one block.
 type Books bindings.IReaderBooks
@@ -43,7 +46,7 @@ func (b Bridge) Status(ctx context.Context, at common.Hash) (Status, error) {
 	if err != nil {
 		return Status{}, fmt.Errorf("read the bridge's status: %w", err)
 	}
-	return b.checked(Status(status))
+	return b.checked(Status{IReaderStatus: status})
 }
 
 // StatusAndBooks reads both in one call.
@@ -52,7 +55,7 @@ func (b Bridge) StatusAndBooks(ctx context.Context, at common.Hash) (Status, Boo
 	if err != nil {
 		return Status{}, Books{}, fmt.Errorf("read the bridge's status: %w", err)
 	}
-	status, err := b.checked(Status(both.State))
+	status, err := b.checked(Status{IReaderStatus: both.State})
 	return status, Books(both.Books), err
 }
 
@@ -127,12 +130,6 @@ func (s Status) Limits() (limits protocol.LaneLimits) {
 		limits[lane] = protocol.Amount(limit.Uint64())
 	}
 	return limits
-}
-
-// Fee returns the native token, in wei, that a transfer of that amount must be sent with.
-func (s Status) Fee(amount protocol.Amount) *big.Int {
-	fee := new(big.Int).SetUint64(s.Terms.FeesGwei[s.Limits().LaneOf(amount)])
-	return fee.Mul(fee, big.NewInt(params.GWei))
 }
 
 // Caps returns the inbox's caps.

@@ -106,12 +106,12 @@ func ReadStatus(ctx context.Context, heir bridge.Bridge, at common.Hash) (Status
 	if wire.OneDeliveryPerBlock {
 		contracts.Slot = heir.Version1
 	}
-	return Status{Successor: wire.Successor, Closings: wire.Closings, Status: bridge.Status{
+	return Status{Successor: wire.Successor, Closings: wire.Closings, Status: bridge.Status{IReaderStatus: bindings.IReaderStatus{
 		Contracts: contracts, Phase: wire.Phase, Paused: wire.Paused, Epoch: wire.Epoch, RepairedAt: wire.RepairedAt,
 		Threshold: wire.Threshold, Signers: wire.Signers, LaneLimits: wire.LaneLimits, Confirmations: wire.Confirmations, FinalityTag: wire.FinalityTag,
 		Terms: wire.Terms, Outbox: wire.Outbox, CheckpointSize: wire.CheckpointSize, Cursors: wire.Cursors, Allowance: wire.Allowance,
 		LastPause: bindings.IControlsPause{Id: wire.LastPause.ID, PausedAt: wire.LastPause.PausedAt, ResumedAt: wire.LastPause.ResumedAt},
-	}}, err
+	}}}, err
 }
 
 // Backing returns what the old Vault holds and owes at a block.

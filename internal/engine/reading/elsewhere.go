@@ -33,24 +33,29 @@ func (c *Reader) AddElsewhere(ctx context.Context, source *View, claims []Claim)
 			texts, places = append(texts, Claim{OwnRef: one.OwnRef, Use: Use{Reference: one.Reference}}), append(places, i)
 		}
 	}
-	others := c.OtherRoutes(source.Side)
-	if len(texts) == 0 || len(others) == 0 {
+	if len(texts) == 0 {
 		return nil
 	}
-	found, err := ethrpc.Each(ctx, source.RPC, len(others), func(ctx context.Context, i int) (paid []Claim, _ error) {
-		v, err := c.lookAt(ctx, others[i], source)
-		if err == nil {
-			paid, err = v.paidAmong(ctx, texts)
-		}
-		if err != nil && !HasReason(err, ethrpc.Moved) {
-			return nil, fmt.Errorf("%w %w, since the route %s does not show it: %s", ErrCannotTell, ErrOtherRoute, others[i], err.Error())
-		}
-		return paid, err
-	})
+	found, err := AskOtherRoutes(ctx, c, source, func(ctx context.Context, v *View) ([]Claim, error) { return v.paidAmong(ctx, texts) })
 	for _, paid := range slices.Concat(found...) {
 		claims[places[slices.IndexFunc(texts, func(one Claim) bool { return one.OwnRef == paid.OwnRef })]] = paid
 	}
 	return err
+}
+
+// AskOtherRoutes asks each other route's end, on the side of a view of the source, whether it has paid something.
+func AskOtherRoutes[T any](ctx context.Context, c *Reader, source *View, ask func(context.Context, *View) (T, error)) ([]T, error) {
+	others := c.OtherRoutes(source.Side)
+	return ethrpc.Each(ctx, source.RPC, len(others), func(ctx context.Context, i int) (answer T, _ error) {
+		v, err := c.lookAt(ctx, others[i], source)
+		if err == nil {
+			answer, err = ask(ctx, v)
+		}
+		if err != nil && !HasReason(err, ethrpc.Moved) {
+			err = fmt.Errorf("%w %w, since the route %s does not show it: %s", ErrCannotTell, ErrOtherRoute, others[i], err.Error())
+		}
+		return answer, err
+	})
 }
 
 // OtherRoutes names the other routes whose references on one side the Reader can see.

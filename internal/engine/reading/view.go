@@ -109,6 +109,9 @@ func (v *View) State(ctx context.Context) (LedgerState, error) {
 		if err == nil {
 			s.RepairMark, err = v.RepairMark(ctx, s.Status, v.Head.Hash)
 		}
+		if err == nil {
+			err = v.ReadFeeMark(ctx, &s.Status, v.Head.Hash)
+		}
 		if err == nil && !v.IsAlone {
 			v.LastStatus.Store(new(s.Status))
 		}

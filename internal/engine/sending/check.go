@@ -38,7 +38,9 @@ type conditions struct {
 	deadEnds map[common.Address]bool
 	// isGateway means that the one sender has sent linked batches on Brindle, as instant payments are. It is read only for deposits with texts.
 	isGateway bool
-	queue     transfer.Queue
+	// answers are the destination's, to the caller's own questions.
+	answers [][]byte
+	queue   transfer.Queue
 	// overrun is how much of a new deposit's lifetime the wait for the source's finality tag would use up.
 	overrun time.Duration
 	tagLag  uint64 // in blocks
@@ -49,9 +51,14 @@ type conditions struct {
 func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment) error {
 	from, orders := p.from, p.orders
 	var found *conditions
+	var fills fillSearch
 	var elsewhere error
-	err := source.RPC.Parallel(ctx, func(ctx context.Context) (err error) {
-		found, err = c.conditionsAt(ctx, source, []common.Address{from}, orders)
+	err := source.RPC.Parallel(ctx, func(ctx context.Context) error {
+		state, err := source.State(ctx)
+		if err == nil {
+			fills = c.newFillSearch(state.Limits(), p)
+			found, err = c.conditionsAt(ctx, source, []common.Address{from}, orders, fills.questions...)
+		}
 		return err
 	}, func(ctx context.Context) error {
 		elsewhere = c.checkNotPaidElsewhere(ctx, source, p)
@@ -61,7 +68,7 @@ func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment
 		err = checkNotPaidInstantly(ctx, found.Destination, from, orders)
 	}
 	if err == nil {
-		err = cmp.Or(elsewhere, checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...))
+		err = cmp.Or(elsewhere, checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...), fills.refusal(found))
 	}
 	if err == nil && !p.isSigned {
 		err = c.checkLastLedger(ctx, found.Destination, orders)
@@ -76,18 +83,18 @@ func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment
 }
 
 // conditionsAt is readConditions with the destination's newest block.
-func (c *Client) conditionsAt(ctx context.Context, source *reading.View, senders []common.Address, orders []Order) (_ *conditions, err error) {
+func (c *Client) conditionsAt(ctx context.Context, source *reading.View, senders []common.Address, orders []Order, more ...bridge.Question) (_ *conditions, err error) {
 	var both reading.Views
 	direction := orders[0].Direction
 	both[direction.Source()] = source
 	if both[direction.Destination()], err = c.Destination(direction).LookAnyway(ctx); err != nil {
 		return nil, err
 	}
-	return c.readConditions(ctx, both, senders, orders)
+	return c.readConditions(ctx, both, senders, orders, more...)
 }
 
-// readConditions takes one round trip, or two for a deposit with a text, or if the source has a finality tag.
-func (c *Client) readConditions(ctx context.Context, both reading.Views, senders []common.Address, orders []Order) (*conditions, error) {
+// readConditions takes one round trip, or two for a deposit with a text, or if the source has a finality tag. It also asks the destination any more questions.
+func (c *Client) readConditions(ctx context.Context, both reading.Views, senders []common.Address, orders []Order, more ...bridge.Question) (*conditions, error) {
 	direction := orders[0].Direction
 	source, destination := both[direction.Source()], both[direction.Destination()]
 	found := &conditions{views: both, network: c.Network, funds: map[common.Address]reading.Funds{}}
@@ -98,7 +105,7 @@ func (c *Client) readConditions(ctx context.Context, both reading.Views, senders
 		}
 		return err
 	}, func(ctx context.Context) (err error) {
-		hourly, err = readWelcome(ctx, destination, found, senders, orders)
+		hourly, err = readWelcome(ctx, destination, found, senders, orders, more)
 		return err
 	}, func(ctx context.Context) (err error) {
 		found.deadEnds, err = readDeadEnds(ctx, both, orders)
@@ -129,8 +136,8 @@ func (c *Client) readConditions(ctx context.Context, both reading.Views, senders
 	return found, nil
 }
 
-// readWelcome reads what a destination has spent in each hour, and sets isBlocked and isGateway.
-func readWelcome(ctx context.Context, v *reading.View, found *conditions, senders []common.Address, orders []Order) (hourly []byte, _ error) {
+// readWelcome reads what a destination has spent in each hour, and sets isBlocked, isGateway and answers.
+func readWelcome(ctx context.Context, v *reading.View, found *conditions, senders []common.Address, orders []Order, more []bridge.Question) (hourly []byte, _ error) {
 	questions := []bridge.Question{{To: v.Inbox, Input: bridge.Inbox.PackHourlySpending(), Size: len(transfer.Queue{}.Hourly) * common.HashLength}}
 	asked := map[common.Address]int{}
 	for _, order := range orders {
@@ -148,10 +155,11 @@ func readWelcome(ctx context.Context, v *reading.View, found *conditions, sender
 		}
 		questions = append(questions, bridge.Word(state.Contracts.References, bridge.References.PackLastLink(senders[0])))
 	}
-	answers, err := bridge.Bundle(ctx, v.RPC, v.Head.Hash, questions...)
+	answers, err := bridge.Bundle(ctx, v.RPC, v.Head.Hash, append(questions, more...)...)
 	if err != nil {
 		return nil, v.Named(err)
 	}
+	answers, found.answers = answers[:len(questions)], answers[len(questions):]
 	found.isBlocked, found.isGateway = make(map[common.Address]bool, len(asked)), needsLink && reading.AmountOf(answers[len(answers)-1]) != 0
 	for to, i := range asked {
 		found.isBlocked[to] = reading.AmountOf(answers[i]) != 0

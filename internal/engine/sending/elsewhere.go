@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -14,7 +17,7 @@ import (
 // sharedTexts returns the claims of a payment whose texts another route may have paid.
 func (c *Client) sharedTexts(p *payment) (texts []reading.Claim) {
 	for _, order := range p.orders {
-		if order.Reference != "" && !order.ThisRouteOnly && !p.isSigned && len(c.Network) > 1 {
+		if order.Reference != "" && !order.ThisRouteOnly && len(c.Network) > 1 {
 			texts = append(texts, reading.ClaimOf(p.from, ReferenceOf(order)))
 		}
 	}
@@ -24,12 +27,54 @@ func (c *Client) sharedTexts(p *payment) (texts []reading.Claim) {
 // checkNotPaidElsewhere refuses a payment if another route has paid one of its texts.
 func (c *Client) checkNotPaidElsewhere(ctx context.Context, source *reading.View, p *payment) error {
 	texts := c.sharedTexts(p)
-	if err := c.AddElsewhere(ctx, source, texts); errors.Is(err, reading.ErrOtherRoute) && source.Side == protocol.Brindle {
+	err := c.AddElsewhere(ctx, source, texts)
+	var rows []error
+	if err == nil {
+		rows, err = c.rowsPaidElsewhere(ctx, source, p.orders)
+	}
+	if errors.Is(err, reading.ErrOtherRoute) && source.Side == protocol.Brindle {
 		return reading.Refuse("%w. If it was never sent on another route, say so with --this-route-only (ThisRouteOnly in Go)", err)
 	} else if err != nil {
 		return err
 	}
-	return refuseOtherPayments(slices.DeleteFunc(texts, func(one reading.Claim) bool { return one.Payment == nil }), source.Behind)
+	err = refuseOtherPayments(slices.DeleteFunc(texts, func(one reading.Claim) bool { return one.Payment == nil }), source.Behind)
+	if i := slices.IndexFunc(rows, func(paid error) bool { return paid != nil }); err == nil && i >= 0 {
+		return blame(p.orders, i, refuseAt(source, "%w", rows[i]))
+	}
+	return err
+}
+
+// rowsPaidElsewhere returns a reason for each order whose row some account has paid on another route.
+func (c *Client) rowsPaidElsewhere(ctx context.Context, source *reading.View, orders []Order) ([]error, error) {
+	reasons := make([]error, len(orders))
+	if !slices.ContainsFunc(orders, func(o Order) bool { return o.IsRow && !o.ThisRouteOnly }) {
+		return reasons, nil
+	}
+	found, err := reading.AskOtherRoutes(ctx, c.Reader, source, func(ctx context.Context, v *reading.View) ([]RowPayer, error) {
+		return readRows(ctx, v, v.Rows, orders, func(i int) common.Hash { return orders[i].Ref() })
+	})
+	for route, payers := range found {
+		for i, payer := range payers {
+			if payer != (RowPayer{}) {
+				reasons[i] = fmt.Errorf("%s has paid this row on the route %s, in block %d; if this is another payment, give it a new reference",
+					payer.Account, c.OtherRoutes(source.Side)[route], payer.Block)
+			}
+		}
+	}
+	return reasons, err
+}
+
+// refusePaidElsewhere gives each of some signed orders the refusal that Submit would have for it.
+func (c *Client) refusePaidElsewhere(ctx context.Context, source *reading.View, orders []*submitted) {
+	orders = slices.DeleteFunc(slices.Clone(orders), func(o *submitted) bool { return len(c.sharedTexts(o.payment())) == 0 })
+	_, _ = ethrpc.Each(ctx, source.RPC, len(orders), func(ctx context.Context, i int) (none struct{}, _ error) {
+		orders[i].refusal = c.checkNotPaidElsewhere(ctx, source, orders[i].payment())
+		return none, nil
+	})
+}
+
+func (a Authorization) payment() *payment {
+	return &payment{from: a.From, orders: []Order{a.Order}, isSigned: true}
 }
 
 // refuseOtherPayments returns the error for some references that have paid otherwise than ordered, if there are any.
@@ -91,7 +136,7 @@ func (c *Client) hold(p *payment) (release func(), _ error) {
 // stepBehindEarlier returns an empty transaction while the key has others pending that an earlier run has left. One of those may be this
 // deposit on another route. The empty one is in a block only after them, and the look at the other routes then sees what they paid.
 func (c *Client) stepBehindEarlier(ctx context.Context, at *reading.View, key reading.Key, p *payment) (next step, _ error) {
-	if at.Side != protocol.Ashgrove || len(c.sharedTexts(p)) == 0 {
+	if at.Side != protocol.Ashgrove || p.isSigned || len(c.sharedTexts(p)) == 0 {
 		return next, nil
 	}
 	payer, leave := c.sharedPayer(at.Ledger, key)

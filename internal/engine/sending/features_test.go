@@ -299,3 +299,36 @@ func TestOlderEndsRefuseEachNewKindOfOrderByName(t *testing.T) {
 		}
 	})
 }
+
+// To the ledgers, a deposit that was filled and then dropped is one that was filled and never sent.
+func TestADroppedDepositThatWasFilledGoesAgainOnlyAsItsOwnLot(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		row := Deposit(bob, 100*dollar, "wage")
+		row.IsRow = true
+		for _, plain := range []Order{Deposit(bob, 100*dollar, "rent"), NumberedDeposit(bob, 100*dollar, "series", 1), row} {
+			dropped := fast(plain)
+			dropped.FillFeeBps = 37
+			r.fill(dropped)
+			paid := must.Get(r.base.Balance(protocol.Brindle, bob))
+			for _, retry := range []Order{plain, fast(plain)} {
+				_, err := r.send(retry)
+				r.expectRefusal(err, "fee of 37 ten-thousandths")
+				if !retry.IsRow {
+					_, err = r.Authorize(r.ctx, alice, retry, time.Hour)
+					r.expectRefusal(err, "fee of 37 ten-thousandths")
+				}
+			}
+			must.Get(r.send(dropped))
+			must.NoError(t, r.base.Relay(protocol.Deposits))
+			r.expectBalance(r.base, protocol.Brindle, bob, paid)
+		}
+
+		var batch []Order
+		for i := range protocol.LotSize + 1 {
+			batch = append(batch, NumberedDeposit(bob, dollar, "batch", uint64(i)))
+		}
+		r.fill(fast(batch[protocol.LotSize]))
+		_, err := r.SendBatch(r.ctx, alice, batch)
+		r.expectRefusal(err, "fee of 5 ten-thousandths")
+	})
+}

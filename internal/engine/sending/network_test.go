@@ -22,7 +22,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -140,14 +139,30 @@ func TestATextPaysOnOneRoute(t *testing.T) {
 
 func TestATextThatIsSignedForOneRouteIsNotPaidOnAnotherToo(t *testing.T) {
 	goRoutes(t, func(r *routes) {
-		order := Deposit(bob, 5*dollar, "rent")
-		signed := r.sign(order)
-		must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
-		var found error
-		if _, err := r.Submit(r.ctx, sponsor, signed); err == nil {
-			found = errors.New("it is paid on both routes")
+		for _, order := range []Order{Deposit(bob, 5*dollar, "rent"), Burn(bob, 5*dollar, "rent")} {
+			signed := r.sign(order)
+			must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
+			_, err := r.Submit(r.ctx, sponsor, signed)
+			r.expectRefusal(err, "on the route cedar")
+			order.Reference = "other"
+			results := r.SubmitBatch(r.ctx, sponsor, []Authorization{signed, r.sign(order)})
+			r.expectRefusal(results[0].Err, "on the route cedar")
+			must.NoError(t, results[1].Err)
 		}
-		knownbug.Expect(r.T, "two-routes-1", "both routes", found)
+	})
+}
+
+func TestARowThatAnotherPayerHasPaidOnAnotherRouteIsRefused(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		for _, order := range []Order{Deposit(bob, 5*dollar, "wage"), Burn(bob, 5*dollar, "wage")} {
+			order.IsRow = true
+			must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
+			if verdict := must.Get(r.Review(r.ctx, sponsor.Address(), []Order{order})).Verdicts[0]; !strings.Contains(fmt.Sprint(verdict.Err), "this row on the route cedar") {
+				r.Errorf("a review gave %+v", verdict)
+			}
+			_, err := r.Send(r.ctx, sponsor, order)
+			r.expectRefusal(err, "this row on the route cedar")
+		}
 	})
 }
 

@@ -66,6 +66,7 @@ type Offer struct {
 
 // Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
 func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
+	a.ThisRouteOnly = a.ThisRouteOnly || s.direction == protocol.Payouts // Another destination that is down would hold up every order.
 	return &Offer{ID: id, isProved: isProved, order: *s.client.newSubmitted(a, isProved)}
 }
 

@@ -65,6 +65,10 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		if err == nil && slices.ContainsFunc(orders, func(o Order) bool { return !o.ThisRouteOnly }) {
 			err = c.AddElsewhere(ctx, source, anywhere)
 		}
+		var otherRows []error
+		if err == nil {
+			otherRows, err = c.rowsPaidElsewhere(ctx, source, orders)
+		}
 		if err != nil {
 			return Review{}, err
 		}
@@ -74,6 +78,8 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 				verdicts[i] = usedVerdict(anywhere[i].Use)
 			} else if paid := rowVerdict(payers, i); paid.Err != nil {
 				verdicts[i] = paid
+			} else if otherRows[i] != nil {
+				verdicts[i] = Verdict{Obstacle: ReferenceUsed, Err: otherRows[i]}
 			} else if obstacle, err := j.checkAlone(order); err != nil {
 				verdicts[i] = Verdict{Obstacle: obstacle, Err: reading.ReasonOf(err)}
 			}

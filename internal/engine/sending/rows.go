@@ -49,8 +49,16 @@ func rowPayers(ctx context.Context, at *reading.View, orders []Order, textOf fun
 		return nil, nil
 	}
 	features, err := at.Features(ctx)
-	if err != nil || !features.Has(bridge.PayrollRows) {
+	if err != nil {
 		return nil, err
+	}
+	return readRows(ctx, at, features.Parts.Rows, orders, textOf)
+}
+
+// readRows is rowPayers for a record of rows, which is zero if there is none.
+func readRows(ctx context.Context, at *reading.View, record common.Address, orders []Order, textOf func(int) common.Hash) (_ []RowPayer, err error) {
+	if record == (common.Address{}) {
+		return nil, nil
 	}
 	const rowsPerCall = 1_000
 	payers := make([]RowPayer, len(orders))
@@ -60,9 +68,9 @@ func rowPayers(ctx context.Context, at *reading.View, orders []Order, textOf fun
 		for i := first; i < end; i++ {
 			texts, payments = append(texts, textOf(i).Bytes()...), protocol.AppendPayment(payments, orders[i].To, min(orders[i].least(), protocol.MaxAmount))
 		}
-		found, err := bridge.View(ctx, at.RPC, features.Parts.Rows, at.Head.Hash, bridge.Rows.PackPayersOf(texts, payments), bridge.Rows.UnpackPayersOf)
+		found, err := bridge.View(ctx, at.RPC, record, at.Head.Hash, bridge.Rows.PackPayersOf(texts, payments), bridge.Rows.UnpackPayersOf)
 		if err == nil && len(found) != end-first {
-			err = fmt.Errorf("%s does not say who has paid the rows; %w", features.Parts.Rows, bridge.ErrOtherContract)
+			err = fmt.Errorf("%s does not say who has paid the rows; %w", record, bridge.ErrOtherContract)
 		}
 		for i := first; err == nil && i < end; i++ {
 			if orders[i].IsRow {

@@ -187,7 +187,8 @@ func (s *submission) alone(ctx context.Context, at *reading.View) (step, error) 
 // admit makes the checks of Submit, once for each order. An order that passes them uses up its sender's funds.
 func (s *submission) admit(ctx context.Context, at *reading.View, state reading.LedgerState) error {
 	fresh := slices.DeleteFunc(s.open(), func(o *submitted) bool { return o.isAdmitted })
-	if len(fresh) == 0 {
+	s.client.refusePaidElsewhere(ctx, at, fresh)
+	if fresh = slices.DeleteFunc(fresh, func(o *submitted) bool { return o.refusal != nil }); len(fresh) == 0 {
 		return nil
 	}
 	orders, senders := make([]Order, len(fresh)), map[common.Address]bool{}

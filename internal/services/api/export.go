@@ -148,7 +148,7 @@ func exportRow(t *index.Transfer, tips index.Tips) []string {
 	receivedAt, receivedTx := txCells(credit)
 	refundedAt, refundTx := txCells(t.RefundTx())
 	return []string{
-		timeCell(t.Source.Time), string(t.Direction), textOf(t.ID), hexutil.Encode(t.Sender[:]), hexutil.Encode(t.Recipient[:]), t.Amount.String(), weiOf(t.FeeGwei),
+		timeCell(t.Source.Time), string(t.Direction), textOf(t.ID), hexutil.Encode(t.Sender[:]), hexutil.Encode(t.Recipient[:]), t.Amount.String(), weiOf(t.FeeWei),
 		string(t.Stage), string(t.Reason), strconv.FormatBool(t.Final()), strconv.FormatBool(t.IsLate), ref, sheet.Text(t.Numbered.Series), number,
 		t.Source.Hash.Hex(), deliveredAt, destinationTx, refundedAt, refundTx, t.Debt.Owed.String(), t.Debt.Struck.String(), paidOut,
 		strconv.FormatBool(t.Version1), strconv.FormatUint(tips[0].Number, 10), strconv.FormatUint(tips[1].Number, 10),

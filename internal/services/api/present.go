@@ -2,7 +2,7 @@ package api
 
 import (
 	"cmp"
-	"strconv"
+	"math/big"
 
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
@@ -52,7 +52,7 @@ func (s *server) render(t *index.Transfer) Transfer {
 	labelled.To = s.routes.network.Label(t.To)
 	shown := Transfer{
 		Stage: t.Stage, Reason: t.Reason, Explanation: labelled.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Route: t.Route, Direction: t.Direction,
-		ID: textOf(t.ID), Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered,
+		ID: textOf(t.ID), Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeWei), Ref: t.Ref, Numbered: t.Numbered,
 		Deadline: t.Deadline, Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.Version1,
 		OrderFee: t.OrderFee, Offer: t.Offer, To: t.To, RefundTo: t.RefundTo, FirstLeg: textOf(t.FirstLeg),
 		Source: *s.renderTx(t.Direction.Source(), &t.Source), Destination: s.renderTx(t.Direction.Destination(), t.Destination),
@@ -86,12 +86,9 @@ func (s *server) renderTx(side protocol.Side, tx *transfer.Tx) *Tx {
 	return &Tx{side.String(), s.route.Ledger(side), tx.Hash, tx.Block, tx.Time, tx.Confirmations}
 }
 
-func weiOf(gwei *uint64) string {
-	switch {
-	case gwei == nil:
+func weiOf(fee *big.Int) string {
+	if fee == nil {
 		return ""
-	case *gwei == 0:
-		return "0"
 	}
-	return strconv.FormatUint(*gwei, 10) + "000000000"
+	return fee.String()
 }

@@ -1,6 +1,7 @@
 package filler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,13 @@ type book struct {
 	at uint64
 
 	fills map[common.Hash]*filled
-	// refunded has the deposits that it had filled and that went back to their depositors, by the block that did so.
-	refunded map[uint64]protocol.Amount
+	// closed has the fills that the Minter has taken, until the deliveries that did so have been read.
+	closed map[common.Hash]*filled
+	// unrepaid has what the Minter took fills for and did not mint to the filler, by the block that did so. A forged entry's also has its
+	// fill's block, with nothing, since a restart needs both to see the loss.
+	unrepaid map[uint64]protocol.Amount
+	// forgedAt is the last block in which an entry that was not the deposit took one of its fills, or zero.
+	forgedAt uint64
 	oldest   ethrpc.Header // of all those blocks
 	totals   *Totals
 }
@@ -49,12 +55,13 @@ type filled struct {
 	payments []protocol.Payment
 	owed     protocol.Amount // what it paid for those
 	fee      protocol.Amount // and would earn by them
+	awaited  *big.Int        // a bit for each payment whose delivery has not been read
 }
 
 // start tells a new book in which blocks its last fill can be.
 func (b *book) start(search span) {
 	b.search, b.unread = &search, newBookmark(nil, search.to+1)
-	b.fills, b.refunded = map[common.Hash]*filled{}, map[uint64]protocol.Amount{}
+	b.fills, b.closed, b.unrepaid = map[common.Hash]*filled{}, map[common.Hash]*filled{}, map[uint64]protocol.Amount{}
 }
 
 // isWhole reports that the book is true of one block, and not part of the way to a later one.
@@ -64,14 +71,14 @@ func (b *book) exposure() (e exposure) {
 	for _, f := range b.fills {
 		e.add(f.sender, f.owed)
 	}
-	for _, amount := range b.refunded {
+	for _, amount := range b.unrepaid {
 		e.total += amount
 	}
 	return e
 }
 
 func (b *book) blocks() []uint64 {
-	blocks := slices.Collect(maps.Keys(b.refunded))
+	blocks := slices.Collect(maps.Keys(b.unrepaid))
 	for _, f := range b.fills {
 		blocks = append(blocks, f.block)
 	}
@@ -96,6 +103,7 @@ func (b *book) advance(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Hea
 		return err
 	}
 	b.at = to.Number
+	clear(b.closed) // A bookmark leaves out the deliveries that repaid in full.
 	return b.expire(ctx, ledger, to)
 }
 
@@ -167,11 +175,16 @@ func (b *book) readPage(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.
 	if err != nil {
 		return err
 	}
-	touched, refunded, err := b.readDeliveries(ctx, ledger, page)
+	delivered, err := b.readTaken(ctx, ledger, page)
 	if err != nil {
 		return err
 	}
-	touched = slices.AppendSeq(touched, maps.Keys(added))
+	touched := slices.Collect(maps.Keys(added))
+	for _, t := range delivered {
+		if b.fills[t.lot] != nil {
+			touched = append(touched, t.lot)
+		}
+	}
 	slices.SortFunc(touched, common.Hash.Cmp)
 	touched = slices.Compact(touched)
 	records, err := readRecords(ctx, ledger, b.end, to.Hash, touched)
@@ -190,14 +203,39 @@ func (b *book) readPage(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.
 		}
 		if f.owed, f.fee = priceOf(f.payments, f.offer, records[i].Unpaid); f.owed == 0 {
 			delete(b.fills, id)
+			b.closed[id] = f
 		}
 		change.Fees += before.fee - min(f.fee, before.fee)
 	}
-	maps.Copy(b.refunded, refunded)
+	for _, t := range delivered {
+		b.compare(t)
+	}
 	if b.at != 0 { // What a new process reads has been counted by the one before.
 		b.totals.add(change)
 	}
 	return nil
+}
+
+// compare books what a delivery has kept from the filler.
+//
+// SECURITY: the Minter does not check an entry's amount against its lot, so a cleared fill is not yet a repaid one.
+func (b *book) compare(t taken) {
+	due := t.amount
+	if f := cmp.Or(b.fills[t.lot], b.closed[t.lot]); f != nil && t.place < uint64(len(f.payments)) {
+		if due = f.payments[t.place].Amount; due != t.amount {
+			b.forgedAt = t.block
+			b.unrepaid[f.block] += 0
+			b.unrepaid[t.block] += 0
+		}
+		if f.awaited.SetBit(f.awaited, int(t.place), 0).Sign() == 0 {
+			delete(b.closed, t.lot)
+		}
+	}
+	if !t.isRepaid {
+		b.unrepaid[t.block] += due
+	} else if due > t.amount {
+		b.unrepaid[t.block] += due - t.amount
+	}
 }
 
 func (b *book) isForgotten(block, now ethrpc.Header) bool {
@@ -219,7 +257,7 @@ func (b *book) expire(ctx context.Context, ledger *ethrpc.Quorum, now ethrpc.Hea
 		if !b.isForgotten(b.oldest, now) {
 			break
 		}
-		delete(b.refunded, b.oldest.Number)
+		delete(b.unrepaid, b.oldest.Number)
 		maps.DeleteFunc(b.fills, func(_ common.Hash, f *filled) bool { return f.block == b.oldest.Number })
 	}
 	return nil

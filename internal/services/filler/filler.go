@@ -269,6 +269,9 @@ func (f *Filler) whyNot(now time.Time) error {
 			return fmt.Errorf("the %s is not in service", name)
 		}
 	}
+	if f.book.forgedAt > f.dest.status.RepairedAt {
+		return fmt.Errorf("a forged deposit used up one of its fills in block %d, so a quorum of the signers' keys is stolen; it waits for the bridge's repair", f.book.forgedAt)
+	}
 	if f.dest.isRefused {
 		return fmt.Errorf("the token refuses %s, which would not be repaid", f.Key.Address())
 	}

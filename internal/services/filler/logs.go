@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -44,7 +45,7 @@ func (b *book) readFills(ctx context.Context, ledger *ethrpc.Quorum, logs []type
 		if f == nil {
 			return nil, fmt.Errorf("transaction %s does not have the lot that it filled", log.TxHash)
 		}
-		f.block = log.BlockNumber
+		f.block, f.awaited = log.BlockNumber, new(big.Int).Set(event.Paid)
 		f.owed, f.fee = priceOf(f.payments, f.offer, event.Paid)
 		added[event.Lot] = f
 	}
@@ -70,73 +71,87 @@ func lotsIn(data []byte) (map[common.Hash]*filled, error) {
 	return lots, nil
 }
 
-// readDeliveries returns the book's lots that a page's deliveries name, and by block what they refunded in place of repaying it.
-func (b *book) readDeliveries(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.Page) (named []common.Hash, refunded map[uint64]protocol.Amount, _ error) {
-	refunded = map[uint64]protocol.Amount{}
-	var blocks []common.Hash
-	for own, err := range ethrpc.Pages(ctx, ledger, b.query([]common.Hash{bridge.RepaidTopic, bridge.NotRepaidTopic}, nil, nil, b.topic()), page.From, page.To) {
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, log := range own.Logs {
-			blocks = append(blocks, log.BlockHash)
-			if log.Topics[0] == bridge.NotRepaidTopic {
-				amount, err := b.readRefund(ctx, ledger, log)
-				if err != nil {
-					return nil, nil, err
-				}
-				refunded[log.BlockNumber] += amount
-			}
-		}
-	}
-	blocks = slices.Compact(blocks)
-	tables, err := ethrpc.Each(ctx, ledger, len(blocks), func(ctx context.Context, i int) ([]types.Log, error) {
-		query := b.query([]common.Hash{bridge.LotsGivenTopic})
-		query.BlockHash = &blocks[i]
-		return ledger.Logs(ctx, query)
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, log := range slices.Concat(tables...) {
-		given, err := bridge.Minter.UnpackLotsGivenEvent(&log)
-		if err != nil {
-			return nil, nil, err
-		}
-		for row := range slices.Chunk(given.Table, protocol.LotRowSize) {
-			if id := common.BytesToHash(row); b.fills[id] != nil {
-				named = append(named, id)
-			}
-		}
-	}
-	return named, refunded, nil
+// taken is what one Repaid or NotRepaid log did with one payment that the filler had made.
+type taken struct {
+	block    uint64
+	lot      common.Hash
+	place    uint64
+	amount   protocol.Amount // of the entry, which three stolen keys can forge
+	isRepaid bool
 }
 
-// readRefund returns the sum of the deposits that a NotRepaid log names.
-func (b *book) readRefund(ctx context.Context, ledger *ethrpc.Quorum, log types.Log) (sum protocol.Amount, _ error) {
-	event, err := bridge.Minter.UnpackNotRepaidEvent(&log)
-	if err != nil {
-		return 0, err
-	}
-	query := b.query([]common.Hash{bridge.DeliveredTopic}, log.Topics[1:2], log.Topics[2:3])
-	query.BlockHash = &log.BlockHash
-	deliveries, err := ledger.Logs(ctx, query)
-	if err != nil {
-		return 0, err
-	}
-	for _, delivered := range deliveries {
-		consumed, err := bridge.Bridge{End: b.end}.ParseConsumption(&delivered)
+// readTaken returns the filler's payments that a page's deliveries took.
+func (b *book) readTaken(ctx context.Context, ledger *ethrpc.Quorum, page ethrpc.Page) ([]taken, error) {
+	var blocks [][]types.Log
+	for own, err := range ethrpc.Pages(ctx, ledger, b.query([]common.Hash{bridge.RepaidTopic, bridge.NotRepaidTopic}, nil, nil, b.topic()), page.From, page.To) {
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if consumed.Tx == log.TxHash && consumed.First() == event.First {
-			for i, entry := range consumed.Entries {
-				sum += entry.Amount * protocol.Amount(event.Entries.Bit(i))
+		for _, log := range own.Logs {
+			if len(blocks) == 0 || blocks[len(blocks)-1][0].BlockHash != log.BlockHash {
+				blocks = append(blocks, nil)
 			}
-			return sum, nil
+			blocks[len(blocks)-1] = append(blocks[len(blocks)-1], log)
 		}
 	}
-	return 0, fmt.Errorf("%w: transaction %s lacks its delivery", bridge.ErrBadLogs, log.TxHash)
+	all, err := ethrpc.Each(ctx, ledger, len(blocks), func(ctx context.Context, i int) ([]taken, error) {
+		query := b.query([]common.Hash{bridge.LotsGivenTopic, bridge.DeliveredTopic})
+		query.BlockHash = &blocks[i][0].BlockHash
+		deliveries, err := ledger.Logs(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		return b.takenIn(blocks[i], deliveries)
+	})
+	return slices.Concat(all...), err
+}
+
+// takenIn finds the entries that one block's Repaid and NotRepaid logs name. Each is of the next Delivered log.
+func (b *book) takenIn(own, deliveries []types.Log) (all []taken, _ error) {
+	var lots protocol.Lots
+	for _, log := range deliveries {
+		if given, err := bridge.Minter.UnpackLotsGivenEvent(&log); err == nil {
+			lots.AddTable(given.Table)
+			continue
+		}
+		for ; len(own) > 0 && own[0].Index < log.Index; own = own[1:] {
+			consumed, err := bridge.Bridge{End: b.end}.ParseConsumption(&log)
+			if err != nil {
+				return nil, err
+			}
+			first, named, err := entriesOf(&own[0])
+			if err != nil || first != consumed.First() || own[0].TxHash != log.TxHash {
+				return nil, fmt.Errorf("%w: transaction %s lacks its delivery", bridge.ErrBadLogs, own[0].TxHash)
+			}
+			for i, entry := range consumed.Entries {
+				if named.Bit(i) == 0 {
+					continue
+				}
+				lots.Attach(&entry)
+				lot, isKnown := entry.Lot()
+				if !isKnown {
+					return nil, fmt.Errorf("%w: transaction %s lacks its lots", bridge.ErrBadLogs, log.TxHash)
+				}
+				all = append(all, taken{log.BlockNumber, lot.ID, first + uint64(i) - lot.First, entry.Amount, own[0].Topics[0] == bridge.RepaidTopic})
+			}
+		}
+	}
+	if len(own) > 0 {
+		return nil, fmt.Errorf("%w: transaction %s lacks its delivery", bridge.ErrBadLogs, own[0].TxHash)
+	}
+	return all, nil
+}
+
+// entriesOf decodes a Repaid or a NotRepaid log.
+func entriesOf(log *types.Log) (first uint64, entries *big.Int, _ error) {
+	if event, err := bridge.Minter.UnpackRepaidEvent(log); err == nil {
+		return event.First, event.Entries, nil
+	}
+	event, err := bridge.Minter.UnpackNotRepaidEvent(log)
+	if err != nil {
+		return 0, nil, err
+	}
+	return event.First, event.Entries, nil
 }
 
 // readRecords returns who has filled each of some lots, and which of its payments are not repaid.

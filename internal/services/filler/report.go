@@ -25,7 +25,7 @@ func (t *Totals) add(more Totals) {
 type Report struct {
 	// Stop says why it fills nothing in lane 0, or is nil.
 	Stop error
-	// Lost is the part of AtRisk whose deposits were refunded or are not in the Vault's outbox. One that comes back is no longer lost.
+	// Lost is the part of AtRisk whose deposits were refunded, were replaced by forged ones, or are not in the Vault's outbox. One that comes back is no longer lost.
 	AtRisk, Lost protocol.Amount
 	Tokens       protocol.Amount
 	Coins        float64
@@ -61,7 +61,7 @@ func (f *Filler) reckonLoss() {
 		}
 	}
 	if lost != f.lost {
-		f.Log.Warn("the sum of its fills whose deposits were dropped or refunded has changed", "dollars", lost, "before", f.lost)
+		f.Log.Warn("the sum of its fills whose deposits were dropped, refunded or forged has changed", "dollars", lost, "before", f.lost)
 	}
 	f.lost = lost
 }

@@ -75,7 +75,7 @@ func newMetrics(route *daemon.Route, policy Policy) func(before, now Report) {
 	gauge("max_at_risk_dollars", "The setting max_at_risk.")(dollars(policy.MaxAtRisk))
 	var (
 		atRisk = gauge("at_risk_dollars", "What it has paid or signed for, and has not got back.")
-		lost   = gauge("lost_dollars", "The part of that whose deposits were dropped or refunded, within loss_window.")
+		lost   = gauge("lost_dollars", "The part of that whose deposits were dropped, refunded or forged, within loss_window.")
 		tokens = gauge("tokens_dollars", "The tokens that it holds.")
 		coins  = gauge("coins", "The native coin that it holds for gas.")
 		lots   = counter("lots", "Lots that it has filled.")

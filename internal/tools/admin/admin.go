@@ -100,7 +100,7 @@ func (s *sender) runApart(ctx context.Context, tasks []Task) error {
 		running.Go(func() {
 			for again := true; again && failures[i] == nil; {
 				var proposal Proposal
-				if proposal, failures[i] = task(ctx); failures[i] == nil {
+				if proposal, failures[i] = s.proposeOnceRead(ctx, task); failures[i] == nil {
 					again, failures[i] = s.carryOut(ctx, proposal)
 				}
 				revert, _ := errors.AsType[bridge.Revert](failures[i])
@@ -115,6 +115,20 @@ func (s *sender) runApart(ctx context.Context, tasks []Task) error {
 	}
 	running.Wait()
 	return errors.Join(failures...)
+}
+
+// proposeOnceRead runs one ledger's urgent task, and with Wait outlasts an outage of that ledger.
+func (s *sender) proposeOnceRead(ctx context.Context, task Task) (Proposal, error) {
+	for {
+		proposal, err := task(ctx)
+		unread, isUnread := errors.AsType[unreadError](err)
+		if !isUnread || !s.Wait || errors.Is(err, bridge.ErrOtherContract) {
+			return proposal, err
+		}
+		if s.explain(unread.contract, err); !service.Sleep(ctx, time.Second) {
+			return proposal, errors.Join(ctx.Err(), err)
+		}
+	}
 }
 
 func (o Options) say(format string, args ...any) { fmt.Fprintf(o.Out, format+"\n", args...) }

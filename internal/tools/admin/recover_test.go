@@ -17,7 +17,6 @@ import (
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -37,7 +36,16 @@ func (l ticking) Head(ctx context.Context) (ethrpc.Header, error) {
 
 // newDeepWorld has the default depths of Ashgrove on both ledgers.
 func newDeepWorld(t *testing.T) *world {
-	w := newWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}, remitter))
+	return newTickingWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}, remitter))
+}
+
+// newReleasedWorld has the ends of commit 47ddc915, whose fees have no mark.
+func newReleasedWorld(t *testing.T) *world {
+	return newTickingWorld(t, audittest.NewReleased(t, [3]uint32{8, 16, 32}, remitter))
+}
+
+func newTickingWorld(t *testing.T, ledgers *audittest.World) *world {
+	w := newWorld(t, ledgers)
 	for _, contract := range w.ends {
 		contract.list(ticking{w.Source(contract.Side.Outbound())})
 	}
@@ -546,7 +554,7 @@ func TestATransactionThatAReorgDroppedDoesNotPayAgainAfterTheRecovery(t *testing
 // A change of the terms names every fee, so one that was scheduled before the incident would bring the old fees back.
 func TestNoChangeOfTermsLetsADroppedTransactionPayAgain(t *testing.T) {
 	t.Parallel()
-	w := newDeepWorld(t)
+	w := newReleasedWorld(t)
 	vault := w.ends[:1]
 	older := Terms{Minimum: 5, FeesGwei: &[protocol.Lanes]uint64{}}
 	w.schedule(theAdmin, SetTerms(vault, older))
@@ -568,7 +576,7 @@ func TestNoChangeOfTermsLetsADroppedTransactionPayAgain(t *testing.T) {
 // The repair adds a gwei to the fees that it finds, so they must not fall by that much before it.
 func TestFeesFallFreelyOnlyOutsideAnIncident(t *testing.T) {
 	t.Parallel()
-	w := newDeepWorld(t)
+	w := newReleasedWorld(t)
 	for _, fee := range []uint64{3, 2} {
 		w.carryOut(theAdmin, SetTerms(w.ends, Terms{FeesGwei: &[protocol.Lanes]uint64{fee, fee, fee}}))
 	}
@@ -589,11 +597,11 @@ func TestACutJustBeforeThePauseLetsNoDroppedTransactionPayAgain(t *testing.T) {
 	w.Must(w.mine(theAdmin, cut...))
 	w.send(w.planRepair()...)
 	w.send(w.planResume()...)
-	var found error
-	if err := bridge.Explain(source.Mine(dropped.Txs[0])); err == nil {
-		found = errors.New("the dropped transaction has run again")
-	} else if !strings.Contains(err.Error(), "WrongFee") {
-		found = err
+	for _, fee := range []uint64{0, 1} {
+		w.carryOut(theAdmin, SetTerms(vault, Terms{Minimum: 5, FeesGwei: &[protocol.Lanes]uint64{fee, fee, fee}}))
+		if err := bridge.Explain(source.Mine(dropped.Txs[0])); err == nil || !strings.Contains(err.Error(), "WrongFee") {
+			t.Errorf("at a fee of %d gwei, the dropped transaction gives %v", fee, err)
+		}
+		w.Send(protocol.Deposits, remitter, relative, remittance)
 	}
-	knownbug.Expect(t, "old-terms-b", "has run again", found)
 }

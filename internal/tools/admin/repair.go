@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/internal/tools/history"
 	"trestle.example/trestle/internal/tools/repair"
@@ -112,20 +113,27 @@ func repairs(commands []repair.Command, contract *Contract) bool {
 	return slices.ContainsFunc(slices.Concat(commands...), func(call repair.Call) bool { return call.To == contract.Inbox })
 }
 
-// feeRise returns the call that adds a gwei to each lane's fee.
+// feeRise returns the call that gives each lane a fee which no earlier transaction has paid.
 //
 // SECURITY: a node may have kept a dropped transaction whose transfer was delivered, and nothing else in it says when it was made. It
 // must pay exactly the fee. The rise is a part of the ledger's last command, so a resume, which requires the repair, never comes before it.
 func (r *viewBatch) feeRise() repair.Call {
+	const purpose = "so that no transaction which a reorg dropped can pay again"
+	if r.marksFees() {
+		return repair.Call{To: r.endpoint(), Data: endpoint.PackMarkFees(), Timelocked: true, Summary: "add a wei to every fee for good, " + purpose}
+	}
 	terms := r.status.Terms
 	for lane := range terms.FeesGwei {
 		terms.FeesGwei[lane]++
 	}
 	return repair.Call{
 		To: r.endpoint(), Data: endpoint.PackSetTerms(terms), Timelocked: true,
-		Summary: fmt.Sprintf("raise the fees to %v gwei, so that no transaction which a reorg dropped can pay again", terms.FeesGwei),
+		Summary: fmt.Sprintf("raise the fees to %v gwei, %s", terms.FeesGwei, purpose),
 	}
 }
+
+// marksFees reports whether the end is newer than those of commit 47ddc915, which have only their terms.
+func (r *viewBatch) marksFees() bool { return r.features().Parts != bindings.Parts{} }
 
 func (r *viewBatch) callsOf(commands []repair.Command) (calls []Call) {
 	for part, command := range commands {

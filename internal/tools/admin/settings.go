@@ -182,9 +182,11 @@ func SetTerms(contracts []*Contract, change Terms) Task {
 			Minimum:  new(big.Int).SetUint64(cmp.Or(uint64(change.Minimum), has.Minimum.Uint64())),
 			FeesGwei: *cmp.Or(change.FeesGwei, &has.FeesGwei), FeeRecipient: cmp.Or(change.FeeRecipient, has.FeeRecipient),
 		}
-		// SECURITY: a repair shuts out dropped transactions by raising the fees. The ends keep no old fees, but every way back to one is a fall.
+		// SECURITY: without a mark, a repair shuts out dropped transactions by raising the terms. No end keeps old fees, but every way back to one is a fall.
 		for lane, fee := range wanted.FeesGwei {
-			if fee < has.FeesGwei[lane] && (r.status.Paused || r.status.RepairedAt != 0) && !change.Force {
+			if fee >= 1<<56 {
+				return nil, fmt.Errorf("a fee must be under 2^56 gwei, and %d is not", fee)
+			} else if fee < has.FeesGwei[lane] && (r.status.Paused || r.status.RepairedAt != 0) && !change.Force && !r.marksFees() {
 				return nil, fmt.Errorf("this end is paused or has been repaired, so with a lower fee in lane %d, a transaction that a reorg dropped could pay again. "+
 					"Add --force if the lane never had a fee of %d gwei, or if no reorg has dropped a delivered transfer", lane, fee)
 			}

@@ -27,7 +27,7 @@ func Pause(contracts []*Contract) Task {
 			proposal.Calls, r.err = slices.Insert(proposal.Calls, 0, r.pause(old.Status, "pause version 1, which is still in service")), contract.wrap(err)
 		}
 		if r.err != nil {
-			return Proposal{}, r.err
+			return Proposal{}, unreadError{r.err, contract}
 		}
 		if !slices.Contains(contract.Ends(), r.endpoint()) {
 			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: %v.", contract, bridge.MovedError{InService: r.endpoint()})}
@@ -53,6 +53,14 @@ func (r *viewBatch) letsGuardianPause() bool {
 	parts, err := bridge.PartsOf(r.ctx, r.branch.RPC, r.endpoint(), r.head.Hash)
 	return err != nil || parts != bindings.Parts{}
 }
+
+// unreadError is why an urgent call could not be planned: its ledger's nodes did not show the contracts.
+type unreadError struct {
+	error
+	contract *Contract
+}
+
+func (e unreadError) Unwrap() error { return e.error }
 
 var errMisdirected = errors.New("it went to a contract that most nodes do not show in service")
 
@@ -188,7 +196,7 @@ func (c *Contract) proposeUrgently(ctx context.Context, missing func(*viewBatch)
 	}
 	calls := missing(r)
 	if r.err != nil || len(calls) == 0 && doubt != nil {
-		return Proposal{}, cmp.Or(r.err, doubt)
+		return Proposal{}, unreadError{cmp.Or(r.err, doubt), c}
 	}
 	return Proposal{Calls: calls, premises: []premise{r.premise()}}, nil
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -124,6 +126,37 @@ func TestAStolenPlainAdminCannotPassForAnExecutor(t *testing.T) {
 			w.carryOut(guardian, p.Propose(w.ends, w.endorse(p, 0, 1, 2)))
 			w.finality()
 			w.carryOut(newcomer, Candidate{Owner: newcomer}.Accept(w.ends))
+		})
+	}
+}
+
+// sleeper is a node that is out of reach until a time.
+type sleeper struct {
+	*pooled
+	wakes time.Time
+}
+
+func (s sleeper) Head(ctx context.Context) (ethrpc.Header, error) {
+	if time.Now().Before(s.wakes) {
+		return ethrpc.Header{}, errDead
+	}
+	return s.pooled.Head(ctx)
+}
+
+func TestAnUrgentCallThatWaitsOutlastsADeadLedger(t *testing.T) {
+	for name, task := range urgentTasks {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+				task := w.urgent(task, run)
+				w.ends[0].list(sleeper{pool, time.Now().Add(10 * time.Second)})
+				if _, err := w.try(task, Options{}, time.Second); err == nil || errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("without waiting, it gave %v", err)
+				}
+				said := run(task, true)
+				if w.wantEffectOf(name, said); strings.Count(said, "Still trying") != 1 {
+					t.Errorf("it said:\n%s", said)
+				}
+			})
 		})
 	}
 }

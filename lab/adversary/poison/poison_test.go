@@ -69,7 +69,7 @@ func TestTheFictionsLogsLanesAndBooksAgree(t *testing.T) {
 
 	call := map[string]any{"to": end.Reader, "input": hexutil.Bytes(bridge.Reader.PackStatusAndBooks(end.Inbox))}
 	both := must.Get(bridge.Reader.UnpackStatusAndBooks(must.Get(f.call(t.Context(), parameters(call, "0x2"))).(hexutil.Bytes)))
-	if books := both.Books; bridge.Status(both.State).Sent() != lanes || books.Held.Cmp(new(big.Int).SetUint64(supply)) != 0 || books.Booked.Cmp(books.Held) != 0 {
+	if books := both.Books; (bridge.Status{IReaderStatus: both.State}).Sent() != lanes || books.Held.Cmp(new(big.Int).SetUint64(supply)) != 0 || books.Booked.Cmp(books.Held) != 0 {
 		t.Errorf("the logs lead to %s and a supply of %d, but the state is %+v", lanes, supply, both)
 	}
 }

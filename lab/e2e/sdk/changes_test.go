@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"math"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,6 +15,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -58,15 +61,28 @@ func play(t *testing.T, scene string, nodes [2]*evmtest.Node, deployment *protoc
 }
 
 func TestTheSDKFollowsTheBridge(t *testing.T) {
-	for _, scene := range []string{"move", "move under a payment", "repair", "wind-down"} {
+	for _, scene := range []string{"move", "move under a payment", "repair", "filled and dropped", "wind-down"} {
 		t.Run(scene, func(t *testing.T) {
 			w := audittest.New(t, sender)
 			play(t, scene, [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, map[string]func(){
 				"deploy a successor": func() { w.Move() },
 				"hand over":          func() { w.HandOver(protocol.Brindle, protocol.Ashgrove) },
-				"repair":             func() { w.Repair(); w.Resume() },
-				"wind down":          w.WindDown,
-				"resume":             func() { w.ShareLoss(); w.Resume() },
+				"repair": func() {
+					w.Repair()
+					for _, direction := range protocol.Directions {
+						w.Must(w.Execute(direction, bridge.Endpoint.PackMarkFees()))
+					}
+					w.Resume()
+				},
+				"fill": func() {
+					dropped := evmtest.FastDeposit{
+						From: sender, Ref: client.Deposit(sponsor, 0, "dropped").Ref(), Offer: protocol.Offer{FeeBps: 37, FillBy: math.MaxUint32},
+						Payments: []protocol.Payment{{Recipient: sponsor, Amount: protocol.Unit}},
+					}
+					w.Must(w.Brindle.Mine(dropped.Fill(sender, w.Deployment.Brindle.Bridge, 1_000)))
+				},
+				"wind down": w.WindDown,
+				"resume":    func() { w.ShareLoss(); w.Resume() },
 			})
 		})
 	}

@@ -286,3 +286,30 @@ func TestItLearnsItsRiskAnewAfterADeepReorgOfTheDestination(t *testing.T) {
 		t.Errorf("it reports %+v", h.process.Report())
 	}
 }
+
+func TestAFillThatAForgeryUsesUpCountsAsLostAndStopsTheFiller(t *testing.T) {
+	for name, isRefunded := range map[string]bool{"repaid": false, "refunded": true} {
+		t.Run(name, func(t *testing.T) {
+			w, h := stage(t, func(c *filler.RouteConfig) { c.MaxStall.Duration = time.Hour })
+			w.isStalled = true
+			w.isFilled(w.usualOrder(senders[0], 900*dollar))
+			w.pass(6 * w.blockTicks)
+			status := w.dest.status()
+			entries, _, _ := w.home.after(0, status.Consumed()[0])
+			lot, _ := entries[0].Lot()
+			want := 900*dollar - 1
+			if isRefunded {
+				lot.Deadline, want = 1, 900*dollar
+			}
+			forged := evmtest.Deliver(w.bridge.Deployment.Leg(protocol.Deposits), status.Epoch, status.Consumed(), audittest.Signers, lot.Entry(entries[0].Recipient, 1))
+			w.dest.submit(audittest.Admin, w.bridge.Deployment.Brindle.Bridge, forged)
+			for range 2 {
+				w.pass(12)
+				if expectStop(t, h, "forged"); h.process.Report().AtRisk != want {
+					t.Errorf("it reports %+v", h.process.Report())
+				}
+				h.process = nil
+			}
+		})
+	}
+}

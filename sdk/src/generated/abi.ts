@@ -13,6 +13,7 @@ export const inboxAbi = [
 export const vaultAbi = [
   {"type":"function","name":"depositFor","inputs":[{"name":"order","type":"tuple","components":[{"name":"recipient","type":"address"},{"name":"amount","type":"uint256"},{"name":"lifetime","type":"uint32"},{"name":"ref","type":"bytes32"}]},{"name":"authorization","type":"tuple","components":[{"name":"owner","type":"address"},{"name":"validBefore","type":"uint256"},{"name":"batches","type":"bytes32"},{"name":"signature","type":"bytes"}]},{"name":"tokenSignature","type":"bytes"}],"outputs":[],"stateMutability":"payable"},
   {"type":"function","name":"depositMany","inputs":[{"name":"lifetime","type":"uint32"},{"name":"batch","type":"tuple","components":[{"name":"batches","type":"bytes32"},{"name":"link","type":"tuple","components":[{"name":"previous","type":"bytes24"},{"name":"id","type":"bytes32"},{"name":"tags","type":"bytes"}]},{"name":"groups","type":"tuple[]","components":[{"name":"firstRef","type":"bytes32"},{"name":"texts","type":"bytes"},{"name":"payments","type":"bytes"}]}]}],"outputs":[],"stateMutability":"payable"},
+  {"type":"function","name":"feeFor","inputs":[{"name":"amount","type":"uint256"}],"outputs":[{"name":"","type":"uint256"}],"stateMutability":"view"},
   {"type":"function","name":"remoteChainId","inputs":[],"outputs":[{"name":"","type":"uint256"}],"stateMutability":"view"},
   {"type":"function","name":"repairMark","inputs":[],"outputs":[{"name":"","type":"bytes32"}],"stateMutability":"view"},
   {"type":"event","name":"Delivered","inputs":[{"name":"lane","type":"uint8","indexed":true},{"name":"chunk","type":"uint64","indexed":true},{"name":"previous","type":"tuple","indexed":false,"components":[{"name":"count","type":"uint64"},{"name":"value","type":"uint128"},{"name":"blockNumber","type":"uint64"},{"name":"hash","type":"bytes32"}]},{"name":"voided","type":"uint256","indexed":false},{"name":"uncredited","type":"uint256","indexed":false},{"name":"table","type":"bytes32","indexed":false},{"name":"segments","type":"bytes","indexed":false}],"anonymous":false},
@@ -53,6 +54,10 @@ export const minterModulesAbi = [
   {"type":"error","name":"NotSubmitter","inputs":[{"name":"caller","type":"address"}]},
   {"type":"error","name":"OnwardClosed","inputs":[]},
   {"type":"error","name":"RefundAddressNeeded","inputs":[]},
+] as const
+
+export const fillsAbi = [
+  {"type":"function","name":"firstFilled","inputs":[{"name":"lots","type":"bytes32[]"}],"outputs":[{"name":"index","type":"uint256"}],"stateMutability":"view"},
 ] as const
 
 export const forwarderAbi = [

@@ -27,6 +27,7 @@ export const errorCodes = [
   'moved',
   'stale_authorization',
   'may_have_arrived',
+  'already_filled',
   'reference_used',
   'reference_conflict',
   'reference_cancelled',

@@ -14,6 +14,7 @@ import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import type { View } from '../reading/rewound.ts'
+import { refuseIfFilled } from './filled.ts'
 import { fundsOf } from './funds.ts'
 import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
@@ -52,7 +53,9 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   )
   for (const order of orders) arrival.count(order, 1n)
   for (const order of orders) arrival.admit(order)
-  if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
+  if (isSigned) return
+  await refuseIfFilled(subject, status, arrival.destination)
+  await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 
 export function admitAtSource(source: Ledger, status: Status & Features, order: Order, head: Head): void {

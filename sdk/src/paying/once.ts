@@ -40,7 +40,7 @@ export async function sendOnce(
     check: (head) => lookup.check(head),
     async next(head) {
       const status = await statusOf(source, head)
-      if (!options.isSponsored) await refuseIfPaidElsewhere(trestle, lookup, head)
+      await refuseIfPaidElsewhere(trestle, lookup, head)
       if (admittedIn !== status.epoch) {
         await admit(trestle, lookup, head, options.isSponsored)
         if (!options.isSponsored) await admitOnward(trestle, lookup, head)

@@ -15,6 +15,7 @@ import { contested } from '../transactions/transact.ts'
 import { admitAtSource, arrivalOf } from './admit.ts'
 import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
+import { refuseIfPaidElsewhere } from './elsewhere.ts'
 import { admitBurn, readIssuance } from './issuer.ts'
 import { admitOwnAddress } from './own.ts'
 import type { PaymentLookup } from './paid.ts'
@@ -80,6 +81,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
       admitAtSource(source, { ...status, ...features }, authorization.order, head)
       admitBurn(issuance, authorization.from, head)
     })
+    await this.#sift(({ lookup }) => refuseIfPaidElsewhere(trestle, lookup, head))
     if (this.#open.length === 0) return undefined
 
     const passes = await this.#carrier.wouldPass(setting, signedOf(this.#open))

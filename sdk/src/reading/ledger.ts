@@ -10,7 +10,8 @@ import type { Order } from '../model/order.ts'
 import { checkAncestor } from './branch.ts'
 import { type Head, readOnce, refuseWith } from './head.ts'
 
-export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'>
+/** `feeMark` is the wei that a repair has added to every fee. */
+export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'> & { feeMark?: bigint }
 
 /** The phase of a bridge to which version 1 has not handed over yet. */
 export const waiting = 0
@@ -40,7 +41,15 @@ export function statusOf(ledger: Ledger, head: Head, result?: Status): Promise<S
     const status = result ?? (await readContract(node, { ...statusCall(ledger), blockHash: head.hash }))
     const { endpoint } = status.contracts
     if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuseWith(head, new MovedError(name, endpoint))
-    return status
+    if (status.repairedAt === 0n) return status
+    const fee = await readContract(node, {
+      address: endpoint,
+      abi: vaultAbi,
+      functionName: 'feeFor',
+      args: [1n],
+      blockHash: head.hash,
+    })
+    return { ...status, feeMark: fee % gwei }
   })
 }
 
@@ -82,7 +91,8 @@ export function laneOf({ laneLimits }: Pick<Status, 'laneLimits'>, { amount }: O
 
 /** The wei that some orders must be sent with. */
 export function feeOf(status: Status, orders: readonly Order[]): bigint {
-  return orders.reduce((fee, order) => fee + (status.terms.feesGwei[laneOf(status, order)] ?? 0n) * gwei, 0n)
+  const { terms, feeMark = 0n } = status
+  return orders.reduce((fee, order) => fee + (terms.feesGwei[laneOf(status, order)] ?? 0n) * gwei + feeMark, 0n)
 }
 
 /** Turns the failure of a call that the contract itself refused into a value. A failure of the node remains an error. */

@@ -93,7 +93,7 @@ func New(direction protocol.Direction, confirmations [protocol.Lanes]uint32) *Fa
 		byHash: map[common.Hash]*block{}, Receipts: map[common.Hash]ethrpc.Receipt{},
 	}
 	defaults := bridge.DefaultSettings(direction.Source())
-	l.Status = bridge.Status{
+	l.Status.IReaderStatus = bindings.IReaderStatus{
 		Phase: uint8(bridge.Open), Terms: bindings.Terms{Minimum: big.NewInt(int64(defaults.Minimum))},
 		Confirmations:  bindings.IOutboxConfirmations{Current: confirmations, Previous: confirmations},
 		CheckpointSize: defaults.CheckpointSize,

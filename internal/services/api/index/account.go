@@ -9,8 +9,8 @@ import (
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -56,7 +56,7 @@ type accountant struct {
 	lastFilled uint64
 
 	sums   sums
-	gwei   [2]big.Int
+	wei    [2]big.Int
 	result *transfer.Statement
 }
 
@@ -124,9 +124,9 @@ func (a *accountant) price(side protocol.Side, by tariff) {
 	for lane, count := range a.sums[side].sentInLane {
 		if by.Gwei == nil {
 			a.result.Book(side).Unpriced += count
-		} else if count > 0 && by.Gwei[lane] > 0 {
-			fee := new(big.Int).SetUint64(by.Gwei[lane])
-			a.gwei[side].Add(&a.gwei[side], fee.Mul(fee, new(big.Int).SetUint64(count)))
+		} else if count > 0 {
+			fee := bridge.FeeInWei(by.Gwei[lane], by.Mark)
+			a.wei[side].Add(&a.wei[side], fee.Mul(fee, new(big.Int).SetUint64(count)))
 		}
 	}
 	clear(a.sums[side].sentInLane[:])
@@ -143,7 +143,7 @@ func (a *accountant) addTransfers() error {
 	}
 	for _, side := range protocol.Sides {
 		book := a.result.Book(side)
-		book.Flows, book.FeesWei = a.sums[side].Flows, new(big.Int).Mul(&a.gwei[side], big.NewInt(params.GWei)).String()
+		book.Flows, book.FeesWei = a.sums[side].Flows, a.wei[side].String()
 	}
 	return err
 }

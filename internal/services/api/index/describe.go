@@ -3,6 +3,7 @@ package index
 import (
 	"database/sql"
 	"math"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,8 +16,8 @@ import (
 // Transfer is the description of a transfer, with what only the index knows.
 type Transfer struct {
 	transfer.Transfer
-	// FeeGwei is nil for a refund, and if the index does not know the fee.
-	FeeGwei *uint64
+	// FeeWei is nil for a refund, and if the index does not know the fee.
+	FeeWei *big.Int
 	// IsLate means that it, or its refund, has been final for over LateAfter and is not delivered.
 	IsLate bool
 
@@ -98,7 +99,7 @@ func (r *records) describeQueued(sent *gather.Sent) (_ *Transfer, err error) {
 		t.FirstLeg, err = r.firstLegOf(r.entry)
 	}
 	if err == nil {
-		t.FeeGwei, err = r.feeOf(r.entry)
+		t.FeeWei, err = r.feeOf(r.entry)
 	}
 	return t, err
 }

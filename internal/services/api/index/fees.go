@@ -1,9 +1,11 @@
 package index
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +19,7 @@ import (
 
 var (
 	termsSetTopic   = bridge.Endpoint.GetABI().Events["TermsSet"].ID
+	feesMarkedTopic = bridge.Endpoint.GetABI().Events["FeesMarked"].ID
 	handedOverTopic = bridge.Endpoint.GetABI().Events["HandedOver"].ID
 )
 
@@ -26,9 +29,10 @@ type tariff struct {
 	Time  uint64
 	End   common.Address          // in service; zero for the bridge's first
 	Gwei  *[protocol.Lanes]uint64 // nil if the fees are not known
+	Mark  uint64                  `json:",omitempty"` // the wei on top of each
 }
 
-// feeChange is an end's TermsSet, or its HandedOver. A successor takes over the fees, whatever it had before.
+// feeChange is an end's TermsSet, FeesMarked or HandedOver. A successor takes over the fees, whatever it had before.
 type feeChange struct {
 	tariff
 	by      common.Address
@@ -37,12 +41,14 @@ type feeChange struct {
 
 // addFeeChange takes no key of its own, so entries have the same keys in an index that was migrated.
 func (c *collector) addFeeChange(log *types.Log) error {
-	if !hasTopic(*log, termsSetTopic, handedOverTopic) {
+	if !hasTopic(*log, termsSetTopic, feesMarkedTopic, handedOverTopic) {
 		return nil
 	}
-	change := feeChange{tariff{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.BlockTimestamp, log.Address, nil}, log.Address, log.Address == c.bridge.Ends()[0]}
+	change := feeChange{tariff{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.BlockTimestamp, log.Address, nil, 0}, log.Address, log.Address == c.bridge.Ends()[0]}
 	if event, err := bridge.Endpoint.UnpackTermsSetEvent(log); err == nil {
 		change.Gwei = &event.Terms.FeesGwei
+	} else if event, err := bridge.Endpoint.UnpackFeesMarkedEvent(log); err == nil {
+		change.Mark = event.Mark.Uint64()
 	} else if event, err := bridge.Endpoint.UnpackHandedOverEvent(log); err == nil {
 		change.End = event.Successor
 	} else {
@@ -91,21 +97,19 @@ func (t *session) changeFees(change feeChange) error {
 	if isInService := now.End == change.by || (now.End == common.Address{} && change.isFirst); err != nil || !isInService {
 		return err
 	}
-	if change.Gwei == nil {
-		change.Gwei = now.Gwei
-	}
+	change.Gwei, change.Mark = cmp.Or(change.Gwei, now.Gwei), cmp.Or(change.Mark, now.Mark)
 	return t.saveTariff(change.tariff)
 }
 
 func (s *State) chargesAs(other *State) bool {
-	return s.Contracts.Endpoint == other.Contracts.Endpoint && s.Terms.FeesGwei == other.Terms.FeesGwei
+	return s.Contracts.Endpoint == other.Contracts.Endpoint && s.Terms.FeesGwei == other.Terms.FeesGwei && s.FeeMark == other.FeeMark
 }
 
 // checkFees compares the logged fees with a block's state. If none are known, it takes the state's: contracts that a ledger's
 // genesis made have logged nothing.
 func (t *session) checkFees(side protocol.Side, block *Summary) error {
 	all, err := t.tariffs(side)
-	logged, stated := all.at(endOf(side)), tariff{After: PosOf(side, 0), End: block.State.Contracts.Endpoint, Gwei: &block.State.Terms.FeesGwei}
+	logged, stated := all.at(endOf(side)), tariff{After: PosOf(side, 0), End: block.State.Contracts.Endpoint, Gwei: &block.State.Terms.FeesGwei, Mark: block.State.FeeMark}
 	switch {
 	case err != nil:
 		return err
@@ -114,7 +118,7 @@ func (t *session) checkFees(side protocol.Side, block *Summary) error {
 		fallthrough
 	case logged.Gwei == nil:
 		return t.saveTariff(stated)
-	case *logged.Gwei != *stated.Gwei || logged.End != stated.End:
+	case *logged.Gwei != *stated.Gwei || logged.Mark != stated.Mark || logged.End != stated.End:
 		return fmt.Errorf("%w: a change of fees is missing, at block %d", ErrBadLogs, block.Number)
 	}
 	return nil
@@ -132,14 +136,14 @@ func (s *Snapshot) tariffsOf(side protocol.Side) (tariffs, error) {
 	return *known.Load(), nil
 }
 
-// feeOf returns what an entry paid, in gwei, or nil if it is a refund or that is not known.
-func (s *Snapshot) feeOf(sent *Sent) (*uint64, error) {
+// feeOf returns what an entry paid, in wei, or nil if it is a refund or that is not known.
+func (s *Snapshot) feeOf(sent *Sent) (*big.Int, error) {
 	if s.isVersion1 || sent.Kind == protocol.Refund {
 		return nil, nil
 	}
 	all, err := s.tariffsOf(sent.Pos.Side())
-	if gwei := all.at(sent.Pos).Gwei; gwei != nil {
-		return &gwei[sent.Lane], nil
+	if paid := all.at(sent.Pos); paid.Gwei != nil {
+		return bridge.FeeInWei(paid.Gwei[sent.Lane], paid.Mark), nil
 	}
 	return nil, err
 }

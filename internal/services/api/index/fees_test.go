@@ -37,7 +37,7 @@ func (f *fixture) expectFees(paid map[common.Hash]uint64, unpriced uint64) {
 	f.t.Helper()
 	var sum uint64
 	for tx, want := range paid {
-		if got := f.transfer(tx).FeeGwei; got == nil || *got != want {
+		if got := f.transfer(tx).FeeWei; got == nil || got.Uint64() != want*1e9 {
 			f.t.Errorf("a transfer that paid %d gwei has the fee %v", want, got)
 		}
 		sum += want
@@ -106,4 +106,25 @@ func TestAFeeThatALyingNodeInventedIsTakenBack(t *testing.T) {
 			f.expectFees(map[common.Hash]uint64{tx: 0}, 0)
 		})
 	}
+}
+
+func TestAFeeHasItsMarkThroughAChangeOfTerms(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		before := f.payFee(1, 0)
+		f.Relay()
+		f.OnBoth(bridge.Endpoint.PackPause())
+		f.Repair()
+		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackMarkFees()))
+		f.Resume()
+		f.setFee(3)
+		f.Send(protocol.Deposits, alice, bob, protocol.Unit)
+		after := f.Ashgrove.Tip().Hash
+		f.Ashgrove.Pass(8)
+		f.Relay()
+		f.tally(2)
+		statement, err := f.statement(alice, always)
+		if f.Must(err); f.transfer(before).FeeWei.Sign() != 0 || f.transfer(after).FeeWei.Uint64() != 3e9+1 || statement.Ashgrove.FeesWei != "3000000001" {
+			t.Errorf("the later transfer paid %v, and the statement has %+v", f.transfer(after).FeeWei, statement.Ashgrove)
+		}
+	})
 }

@@ -96,7 +96,7 @@ func TestAnIndexOfVersion16OpensWhole(t *testing.T) {
 		f.Ashgrove.Pass(1)
 		seen := map[transfer.Stage]bool{}
 		f.tally(1)
-		if f.expectTrueSearches(seen); !seen[transfer.Reorged] || !seen[transfer.Owed] || f.transfer(old).FeeGwei != nil {
+		if f.expectTrueSearches(seen); !seen[transfer.Reorged] || !seen[transfer.Owed] || f.transfer(old).FeeWei != nil {
 			t.Errorf("it has only the stages %v, or claims to know an old fee", seen)
 		}
 		f.expectFees(map[common.Hash]uint64{f.payFee(6, 3): 3}, before.Ashgrove.Sent.Count)

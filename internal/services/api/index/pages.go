@@ -33,7 +33,7 @@ const (
 // unchunkedTopics are the events about transfers that belong to no lane and chunk.
 var unchunkedTopics = []common.Hash{
 	bridge.RepairedTopic, bridge.DebtPaidTopic, bridge.DebtStruckTopic, bridge.DebtRestoredTopic, bridge.CorrectedTopic, bridge.LossSharedTopic,
-	termsSetTopic, handedOverTopic, bridge.FilledTopic, bridge.FeesPaidTopic, bridge.ForwardedTopic, bridge.ReturnedTopic,
+	termsSetTopic, feesMarkedTopic, handedOverTopic, bridge.FilledTopic, bridge.FeesPaidTopic, bridge.ForwardedTopic, bridge.ReturnedTopic,
 }
 
 // feed is the logs of one lane of the outbox or the inbox, from a chunk on.

@@ -50,6 +50,9 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 		if state.Status, books, err = ix.bridge.StatusAndBooks(ctx, at); err == nil {
 			state.MintStop, err = ix.bridge.MintStop(ctx, ix.side, books, at)
 		}
+		if err == nil {
+			err = ix.bridge.ReadFeeMark(ctx, &state.Status, at)
+		}
 		if err == nil && ix.side == protocol.Ashgrove {
 			var features bridge.Features
 			features, err = ix.bridge.Features(ctx, state.Status, at)
