@@ -169,7 +169,7 @@ func (c *Chain) MinePending(timestamp uint64) {
 		from, _ := types.Sender(types.LatestSigner(c.Rules), tx) // Node.Send has checked the signature.
 		c.Mempool, c.Included = nil, append(c.Included, tx)
 		signed := message(from, tx.To(), tx.Data())
-		signed.Gas = tx.Gas() - min(c.ExtraGas, tx.Gas()-params.TxGas)
+		signed.Gas, signed.Value = tx.Gas()-min(c.ExtraGas, tx.Gas()-params.TxGas), tx.Value().Uint64()
 		c.Submit(signed)
 		// The nonce is used up even if ExtraGas has left too little gas to start the call.
 		c.Submit(Tx{Effect: func(world *state.StateDB) { world.SetNonce(from, tx.Nonce()+1, 0) }})

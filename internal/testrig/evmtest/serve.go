@@ -157,9 +157,10 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		Address            oneOrMany[common.Address]
 		Topics             []oneOrMany[common.Hash]
 		FromBlock, ToBlock hexutil.Big
+		Value              *hexutil.Big
 		BlockHash          *common.Hash
 	}](r, 0)
-	call, at := ethereum.CallMsg{From: message.From, To: message.To, Data: slices.Concat(message.Data, message.Input)}, n.blockOf(ctx, r)
+	call, at := ethereum.CallMsg{From: message.From, To: message.To, Value: message.Value.ToInt(), Data: slices.Concat(message.Data, message.Input)}, n.blockOf(ctx, r)
 	switch r.Method {
 	case "eth_syncing":
 		return false, nil

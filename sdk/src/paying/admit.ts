@@ -14,7 +14,7 @@ import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import type { View } from '../reading/rewound.ts'
-import { refuseIfFilled } from './filled.ts'
+import { fillSearchOf } from './filled.ts'
 import { fundsOf } from './funds.ts'
 import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
@@ -26,7 +26,14 @@ import { checkNoDeadEnd, findDeadEnds } from './recipients.ts'
 const tagAllowance = 2 * 3600
 
 /** What the destination shows. `blocked` lists the recipients that it would not pay. */
-type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address>; issuance: Issuance }
+type Destination = {
+  head: Head
+  status: Status
+  hourly: readonly bigint[]
+  blocked: ReadonlySet<Address>
+  issuance: Issuance
+  results: unknown[]
+}
 
 /**
  * It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal.
@@ -45,17 +52,18 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   const needed = totalOf(orders)
   if (balance < needed)
     refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
+  const fills = isSigned ? undefined : fillSearchOf(subject, status)
   const arrival = await arrivalOf(
     trestle,
     source,
     orders.map((order) => ({ from, order })),
     head,
+    fills?.reads,
   )
   for (const order of orders) arrival.count(order, 1n)
   for (const order of orders) arrival.admit(order)
-  if (isSigned) return
-  await refuseIfFilled(subject, status, arrival.destination)
-  await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
+  if (arrival.destination) fills?.admit(arrival.results, arrival.destination.head)
+  if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 
 export function admitAtSource(source: Ledger, status: Status & Features, order: Order, head: Head): void {
@@ -90,6 +98,8 @@ function admitFeatures({ name, route }: Ledger, features: Features, order: Order
 
 type Arrival = {
   destination?: View
+  /** The destination's, for the caller's own reads. */
+  results: unknown[]
   /** Adds an order to what would be in flight, or takes it out again. */
   count(order: Order, times: 1n | -1n): void
   /** Refuses a counted order that would not arrive, if all that are counted were sent. */
@@ -101,6 +111,7 @@ export async function arrivalOf(
   source: Ledger,
   sent: readonly { from: Address; order: Order }[],
   head: Head,
+  reads: ContractFunctionParameters[] = [],
 ): Promise<Arrival> {
   const orders = sent.map(({ order }) => order)
   const isDeposit = source.side === 'ashgrove'
@@ -111,7 +122,7 @@ export async function arrivalOf(
   finding.catch(() => {}) // It is awaited last, since the other reads name the cause of a failure better.
   const [overrun, there] = await Promise.all([
     isDeposit ? tagOverrun(source, outbox, head) : 0,
-    far && readDestination(far.ledger, far.head, source, orders),
+    far && readDestination(far.ledger, far.head, source, orders, reads),
   ])
   const instant = isDeposit ? await paidInstantly(trestle, source, sent, far) : undefined
   const deadEnds = await finding
@@ -165,7 +176,7 @@ export async function arrivalOf(
       )
     }
   }
-  return { destination: ledger && there && { ledger, ...there }, count, admit }
+  return { destination: ledger && there && { ledger, ...there }, results: there?.results ?? [], count, admit }
 }
 
 /** Whom the route's own destination would pay, if the order says. */
@@ -199,7 +210,13 @@ function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { di
 }
 
 /** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
-async function readDestination(ledger: Ledger, head: Head, source: Ledger, orders: readonly Order[]): Promise<Destination> {
+async function readDestination(
+  ledger: Ledger,
+  head: Head,
+  source: Ledger,
+  orders: readonly Order[],
+  reads: ContractFunctionParameters[],
+): Promise<Destination> {
   const recipients = [...new Set(orders.flatMap((order) => paidThere(order) ?? []))]
   const blocks =
     ledger.side === 'brindle'
@@ -213,6 +230,7 @@ async function readDestination(ledger: Ledger, head: Head, source: Ledger, order
         { address: ledger.earlier_bridges?.[0] ?? ledger.bridge, abi: vaultAbi, functionName: 'remoteChainId' },
         { address: ledger.inbox, abi: inboxAbi, functionName: 'hourlySpending' },
         ...recipients.map((to) => ({ ...blocks, args: [to] })),
+        ...reads,
       ]),
     ])
     if (!hourly?.result || Number(remote?.result) !== source.chain_id) {
@@ -220,7 +238,8 @@ async function readDestination(ledger: Ledger, head: Head, source: Ledger, order
     }
     const status = await statusOf(ledger, head, state?.result as Status | undefined)
     const blocked = new Set(recipients.filter((_, i) => verdicts[i]?.result))
-    return { head, status, hourly: hourly.result as readonly bigint[], blocked, issuance }
+    const results = verdicts.slice(recipients.length).map(({ result }) => result)
+    return { head, status, hourly: hourly.result as readonly bigint[], blocked, issuance, results }
   } catch (error) {
     await checkChain(ledger)
     throw error

@@ -1,44 +1,55 @@
 // SECURITY: a reorg that drops a filled deposit frees its reference. The fill is all that is left of it, under an ID that depends on
 // its fee, so every fee that a client can offer is tried. The order is not changed to fit, since a stranger can fill any lot.
-import { type Address, encodeAbiParameters, type Hash, hexToBytes, keccak256, parseAbiParameters, slice } from 'viem'
-import { readContract } from 'viem/actions'
+import {
+  type Address,
+  type ContractFunctionParameters,
+  encodeAbiParameters,
+  type Hash,
+  hexToBytes,
+  keccak256,
+  parseAbiParameters,
+  slice,
+} from 'viem'
 import { fillsAbi } from '../generated/abi.ts'
 import { refPlus } from '../model/numbered.ts'
 import { paymentSize } from '../model/payment.ts'
 import { maxFillFeeBps, offerOf } from '../model/terms.ts'
-import { refuse } from '../reading/head.ts'
+import { type Head, refuse } from '../reading/head.ts'
 import type { Status } from '../reading/ledger.ts'
-import type { View } from '../reading/rewound.ts'
+import { inGroups } from '../reading/multicall.ts'
 import { type Group, groupsOf } from './groups.ts'
 import type { Subject } from './paid.ts'
 
 const lotSize = 96
-const lotsPerCall = 2000
+const lotsPerRead = 1000
 const lotFields = parseAbiParameters('address, bytes32, uint16, uint40, bytes32')
 
 type Lot = { ref: Hash; payments: Hash }
 
+/** Some reads of the destination, and what to make of their results. */
+type FillSearch = { reads: ContractFunctionParameters[]; admit(results: readonly unknown[], head: Head): void }
+
 /** Refuses deposits whose recipients a filler has paid already, unless they make the lot that will repay that filler. */
-export async function refuseIfFilled({ from, orders }: Subject, status: Status, destination?: View): Promise<void> {
-  const [first] = orders
-  if (first.direction !== 'deposits' || !destination?.ledger.fills) return
-  const { ledger, head } = destination
+export function fillSearchOf({ source, from, orders }: Subject, status: Status): FillSearch | undefined {
+  const [[first], address] = [orders, source.route.brindle.fills]
+  if (first.direction !== 'deposits' || !address) return undefined
   const [own, lots] = [offerOf(first).feeBps, groupsOf(status, orders).flatMap(lotsOf)]
   const fees = Array.from({ length: maxFillFeeBps + 1 }, (_, i) => (own + i) % (maxFillFeeBps + 1)).filter(Boolean) // Its own is first.
   const ids = fees.flatMap((fillFeeBps) => lots.map((lot) => idOf(from, lot, offerOf({ ...first, fast: true, fillFeeBps }))))
-  for (let done = 0; done < ids.length; done += lotsPerCall) {
-    const asked = ids.slice(done, done + lotsPerCall)
-    const call = { address: destination.ledger.fills, abi: fillsAbi, functionName: 'firstFilled', args: [asked] } as const
-    const index = Number(await readContract(ledger.node, { ...call, blockHash: head.hash }))
-    if (index >= asked.length) continue
-    const feeBps = fees[Math.floor((done + index) / lots.length)]
-    if (feeBps === own) return
-    refuse(
-      head,
-      'already_filled',
-      'A filler has already paid the recipient under this reference, for a fast deposit that was then dropped. ' +
-        `To repay that filler and pay nobody twice, send it again with fast and a fillFeeBps of ${feeBps}.`,
-    )
+  const parts = inGroups(ids, lotsPerRead)
+  return {
+    reads: parts.map((part) => ({ address, abi: fillsAbi, functionName: 'firstFilled', args: [part] })),
+    admit(results, head) {
+      const hit = parts.findIndex((part, i) => Number(results[i]) < part.length)
+      const feeBps = hit < 0 ? own : fees[Math.floor((hit * lotsPerRead + Number(results[hit])) / lots.length)]
+      if (feeBps === own) return
+      refuse(
+        head,
+        'already_filled',
+        'A filler has already paid the recipient under this reference, for a fast deposit that was then dropped. ' +
+          `To repay that filler and pay nobody twice, send it again with fast and a fillFeeBps of ${feeBps}.`,
+      )
+    },
   }
 }
 
