@@ -22,6 +22,8 @@ type Statement struct {
 	Final    bool           `json:"final" doc:"The gateway has booked the whole period on both ledgers."`
 	Missing  []string       `json:"missing,omitempty" nullable:"false" doc:"What the sums lack, in words. Absent if they are whole."`
 
+	Revenue protocol.Amount `json:"revenue,omitzero" doc:"That of all flows together."`
+
 	Deposits          Flow `json:"deposits" doc:"From the treasury to others."`
 	Payouts           Flow `json:"payouts" doc:"Burned by the treasury."`
 	Instant           Flow `json:"instant" doc:"Paid from the float."`
@@ -72,16 +74,23 @@ type Flow struct {
 	InFlight       transfer.Total  `json:"in_flight" doc:"On their way, on their way back, or kept as debts when the period ended."`
 	Owed           transfer.Total  `json:"owed" doc:"The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement."`
 	Loss           protocol.Amount `json:"loss,omitzero" doc:"The part of delivered and refunded that a wind-down kept back."`
+
+	Revenue protocol.Amount `json:"revenue,omitzero" doc:"The fees that the sent orders paid to the treasury, beside their amounts."`
+	GasWei  string          `json:"gas_wei,omitempty" pattern:"^[0-9]+$" doc:"The sent payments' shares of the gas, on their source ledger. Absent if it is zero."`
+	FeesWei string          `json:"fees_wei,omitempty" pattern:"^[0-9]+$" doc:"Their shares of the bridge's fees."`
 }
 
-// Book ties the payments to the treasury's tokens on one ledger.
+// Book ties the payments to the treasury's tokens on one ledger. A partner's has only what its own payments did, and no balances or gas.
 type Book struct {
 	Opening  transfer.Balance     `json:"opening" doc:"At the last block before from."`
 	Closing  transfer.Balance     `json:"closing" doc:"At the last block before through."`
 	Paid     protocol.Amount      `json:"paid" doc:"What the gateway's payments took from the treasury."`
-	Received protocol.Amount      `json:"received" doc:"What they paid to it, such as refills and refunds, less any loss in a wind-down."`
+	Received protocol.Amount      `json:"received" doc:"What they paid to it, such as refills, refunds and revenue, less any loss in a wind-down."`
 	Outside  *transfer.Difference `json:"outside,omitempty" doc:"The rest of the change of balance, such as a top-up. It is worked out by subtraction. Absent unless both balances are known."`
 	Gas      []Gas                `json:"gas" nullable:"false" doc:"For the treasury, and for the sponsor's account."`
+
+	Revenue        protocol.Amount `json:"revenue,omitzero" doc:"The part of received that is fees."`
+	UnsharedGasWei string          `json:"unshared_gas_wei,omitempty" pattern:"^[0-9]+$" doc:"The gas that is no payment's share: transactions that carried none, and rounding."`
 }
 
 // Gas is what one account's transactions cost, in the ledger's native token.
@@ -118,6 +127,7 @@ type Line struct {
 	Sender  common.Address `json:"sender"`
 	Source  Tx             `json:"source"`
 
+	Account         string            `json:"account,omitempty"`
 	ID              string            `json:"id,omitempty"`
 	IdempotencyKey  string            `json:"idempotency_key,omitempty"`
 	Reference       string            `json:"reference,omitempty"`
@@ -129,6 +139,10 @@ type Line struct {
 	Transfer        transfer.ID       `json:"transfer,omitzero"`
 	Destination     Tx                `json:"destination,omitzero" doc:"Only if it was delivered or refunded."`
 	PaidOut         *protocol.Amount  `json:"paid_out,omitempty" doc:"What was really delivered or refunded, in a wind-down."`
+
+	Revenue      protocol.Amount `json:"revenue,omitzero" doc:"The fee that it paid to the treasury. It and the shares are absent if it was sent earlier."`
+	GasShareWei  string          `json:"gas_share_wei,omitempty" doc:"Its source transaction's gas, divided by the payments in that, and rounded down."`
+	FeesShareWei string          `json:"fees_share_wei,omitempty" doc:"The same for the bridge's fees."`
 
 	GasWei  string `json:"gas_wei,omitempty"`
 	FeesWei string `json:"fees_wei,omitempty"`

@@ -91,6 +91,9 @@ func (t statementTable) treasury(book *payments.Book) {
 	t.end("  Opening balance", book.Opening, "")
 	t.line("- Paid", book.Paid, "")
 	t.line("+ Received", book.Received, "")
+	if book.Revenue > 0 {
+		t.line("  of which revenue", book.Revenue, "")
+	}
 	t.outside("+ Outside the gateway", book.Outside)
 	t.end("= Closing balance", book.Closing, "")
 	for _, gas := range book.Gas {
@@ -119,4 +122,13 @@ func (t statementTable) flow(flow *payments.Flow) {
 	ifAny("- Voided", flow.Voided)
 	t.total("= In flight", flow.InFlight)
 	ifAny("  of which still owed", flow.Owed)
+	if flow.Revenue > 0 {
+		t.line("  Revenue from fees", flow.Revenue, "")
+	}
+	if flow.GasWei != "" {
+		t.line("  Share of the gas", flow.GasWei, "wei")
+	}
+	if flow.FeesWei != "" {
+		t.line("  Bridge's fees", flow.FeesWei, "wei")
+	}
 }

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run 'TestAHiddenEventIsMissed|TestHiddenEntriesAndDeferralsAreMissed'
+Test: go test ./internal/services/gateway/store -run 'TestAHiddenEventIsMissed|TestHiddenRowsOfStatementsEventsAndDeferralsAreMissed'
 
 # On PostgreSQL, a page of zeros among events, statements' entries or deferrals went unnoticed
 
@@ -10,5 +10,4 @@ A statement lacked the hidden entries, and a deferred payment whose row was hidd
 
 **Test.** The first was an expected failure before the fix.
 
-**What stays** is open as [warder-7b](warder-7b.md). Rows from before schema 13 name none. A statement does not miss a hidden batch that was sealed over six hours before its period, nor a hidden row of costs.
-A hidden row of the accounts' index of events is not missed either, though webhooks do not use it. A hidden arrival, which lives for under a second, is missed only when its key is repeated or looked up by that key.
+What stayed was [warder-7b](warder-7b.md), whose fix replaced the chain of entries.

@@ -88,6 +88,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 			together(ctx, dispatcher.Run, func(ctx context.Context) { w.serve(ctx, route) })
 		},
 		w.every(backlogEvery, "health", func(ctx context.Context) error { return w.writes.set(db.Check(ctx)) }),
+		w.every(backlogEvery, "indexes", db.MergeIndexes),
 		w.every(balancesEvery, "balances", func(ctx context.Context) error { return w.ledgers.set(own.refresh(ctx)) }),
 		w.every(pruneEvery, "pruning", func(ctx context.Context) error {
 			if own.describe() == nil { // The store has no ledger's time yet.

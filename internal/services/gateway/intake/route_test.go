@@ -109,7 +109,6 @@ func TestAnAccountLearnsAndChangesNothingOfAnothers(t *testing.T) {
 			t.Errorf("%s has the same key", other)
 		}
 	}
-	f.wantRefusal("a statement", f.send("zenith", "GET /v1/statement?from=2027-01-01&to=2027-01-02", "", ""), payments.Forbidden, "")
 	own, events := must.Get(f.as("acme").Account(t.Context())), must.Get(f.as("acme").Events(t.Context(), 0))
 	if len(own.Queues) != 0 || own.APIKey.Account != "acme" || len(events) != 1 || must.Get(f.as("acme").Get(t.Context(), theirs.ID)).Status != payments.Queued {
 		t.Errorf("the account has %+v and %+v", own, events)

@@ -27,9 +27,6 @@ type periodInput struct {
 }
 
 func (s *Server) parsePeriod(ctx context.Context, input *periodInput) (*Route, transfer.Period, error) {
-	if callerOf(ctx).Account != "" {
-		return nil, transfer.Period{}, refuse(payments.Forbidden, "", "a statement covers the whole treasury, so it needs an API key that has no account")
-	}
 	period, err := transfer.ParsePeriod(input.From, input.To, time.UTC)
 	if err != nil {
 		return nil, period, invalid("", "%v", err)
@@ -63,7 +60,7 @@ func (s *Server) statement(ctx context.Context, input *periodInput) (payments.St
 	if err != nil {
 		return payments.Statement{}, err
 	}
-	return route.Books.Statement(ctx, period)
+	return route.Books.For(callerOf(ctx).Visible()).Statement(ctx, period)
 }
 
 func (s *Server) export(format payments.Format) func(context.Context, *periodInput) (func(huma.Context), error) {
@@ -72,7 +69,7 @@ func (s *Server) export(format payments.Format) func(context.Context, *periodInp
 		if err != nil {
 			return nil, err
 		}
-		lines, err := route.Books.Export(ctx, period, format)
+		lines, err := route.Books.For(callerOf(ctx).Visible()).Export(ctx, period, format)
 		return func(reply huma.Context) {
 			name := "statement."
 			for _, note := range lines.Missing {

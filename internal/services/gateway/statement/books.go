@@ -31,9 +31,21 @@ type Books struct {
 	// Deployment names the ledgers in notes.
 	Deployment protocol.Deployment
 
+	// only is the one account whose payments statements have, or nil.
+	only *string
 	// heldAt is the last time whose holdings are stored and final.
 	heldAt [len(protocol.Sides)]time.Time
 }
+
+// For returns books whose statements have only the payments of an account, or of all if that is nil. They are not for Keep.
+func (b *Books) For(account *string) *Books {
+	return &Books{Store: b.Store, Accounts: b.Accounts, Ledgers: b.Ledgers, Deployment: b.Deployment, only: account}
+}
+
+func (b *Books) shows(account string) bool { return b.only == nil || *b.only == account }
+
+// showsTreasury reports whether statements have the treasury's balances and transactions, which are the company's own.
+func (b *Books) showsTreasury() bool { return b.shows("") }
 
 // Ledger is what the books read of one ledger.
 type Ledger struct {

@@ -36,10 +36,14 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 	}
 	lines.Write = func(ctx context.Context, w io.Writer) error {
 		out := newLineWriter(w, format)
+		if err := b.divideRides(ctx, &s); err != nil {
+			return err
+		}
 		if err := b.writePayments(ctx, &s, out); err != nil {
 			return err
 		}
-		for _, side := range protocol.Sides {
+		for i := 0; i < len(protocol.Sides) && b.showsTreasury(); i++ {
+			side := protocol.Sides[i]
 			if err := b.eachCost(ctx, &s, side, func(costs []store.Cost) error { return out.write(out.encode(transactionLines(side, costs))) }); err != nil {
 				return err
 			}
@@ -50,6 +54,19 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 		return out.finish()
 	}
 	return lines, nil
+}
+
+func (b *Books) divideRides(ctx context.Context, s *span) error {
+	err := b.eachEntry(ctx, s, func(store.Entry) {})
+	for i := 0; i < len(protocol.Sides) && err == nil; i++ {
+		err = b.eachCost(ctx, s, protocol.Sides[i], func(costs []store.Cost) error {
+			for _, cost := range costs {
+				s.rides.divide(cost)
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // writePayments reads and encodes several batches at once, and writes them in order.
@@ -66,7 +83,7 @@ func (b *Books) writePayments(ctx context.Context, s *span, out *lineWriter) err
 			go func() {
 				workers <- struct{}{}
 				defer func() { <-workers }()
-				items, err := b.Store.Items(ctx, batch, s.has)
+				items, err := b.Store.Items(ctx, batch, func(m store.Movement) bool { return b.shows(m.Account) && s.has(m) })
 				done <- part{out.encode(s.paymentLines(items)), err}
 			}()
 		}
@@ -85,8 +102,12 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 		m, p := items[i].Movement, &items[i].Payment
 		lines[i] = payments.Line{
 			Kind: kindOf(m), Outcome: s.outcomeOf(m), Ledger: m.Queue.Source().String(), Sender: p.Sender, Source: p.Source,
-			ID: p.ID, IdempotencyKey: p.IdempotencyKey, Reference: p.Reference, LedgerReference: p.LedgerReference, Metadata: p.Metadata,
+			Account: p.Account, ID: p.ID, IdempotencyKey: p.IdempotencyKey, Reference: p.Reference, LedgerReference: p.LedgerReference, Metadata: p.Metadata,
 			Recipient: p.Recipient, Amount: p.Amount, SentEarlier: s.wasSentEarlier(m), Transfer: p.Transfer,
+		}
+		if !lines[i].SentEarlier {
+			lines[i].Revenue = p.FeePaid
+			lines[i].GasShareWei, lines[i].FeesShareWei = s.rides.sharesOf(p.Source.Hash)
 		}
 		if lines[i].Outcome == payments.WasDelivered || lines[i].Outcome == payments.WasRefunded {
 			lines[i].Destination, lines[i].PaidOut = p.Destination, p.PaidOut

@@ -76,11 +76,11 @@ func encodeCSV(lines []payments.Line) []byte {
 var columns = [...]string{
 	"kind", "outcome", "ledger", "sender", "source_tx", "source_block", "gas_wei", "fees_wei",
 	"id", "idempotency_key", "reference", "ledger_reference", "recipient", "amount", "sent_earlier", "transfer", "destination_tx", "destination_block", "metadata",
-	"paid_out",
+	"paid_out", "account", "revenue", "gas_share_wei", "fees_share_wei",
 }
 
 func rowOf(l *payments.Line) [len(columns)]string {
-	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata, paidOut string
+	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata, paidOut, revenue string
 	if l.Kind != payments.Transaction {
 		recipient, amount, sentEarlier = hexutil.Encode(l.Recipient[:]), l.Amount.String(), strconv.FormatBool(l.SentEarlier)
 	}
@@ -89,6 +89,9 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	}
 	if l.Destination != (payments.Tx{}) {
 		destinationTx, destinationBlock = l.Destination.Hash.Hex(), strconv.FormatUint(l.Destination.Block, 10)
+	}
+	if l.Revenue != 0 {
+		revenue = l.Revenue.String()
 	}
 	if l.PaidOut != nil {
 		paidOut = l.PaidOut.String()
@@ -100,6 +103,6 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	return [...]string{
 		string(l.Kind), string(l.Outcome), l.Ledger, hexutil.Encode(l.Sender[:]), l.Source.Hash.Hex(), strconv.FormatUint(l.Source.Block, 10), l.GasWei, l.FeesWei,
 		l.ID, sheet.Text(l.IdempotencyKey), sheet.Text(l.Reference), sheet.Text(l.LedgerReference), recipient, amount, sentEarlier, transfer,
-		destinationTx, destinationBlock, metadata, paidOut,
+		destinationTx, destinationBlock, metadata, paidOut, sheet.Text(l.Account), revenue, l.GasShareWei, l.FeesShareWei,
 	}
 }

@@ -72,8 +72,9 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed; DROP TABLE gateway_unnoted_refusals;
 			DROP TABLE gateway_routes; DROP TABLE gateway_receipts; DROP TABLE gateway_arrivals; DROP TABLE gateway_holds; DROP TABLE gateway_last_events; DROP TABLE gateway_spending;
 			DROP TABLE gateway_webhooks; DROP TABLE gateway_feeds; ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
-			ALTER TABLE gateway_events DROP COLUMN accounts; DROP TABLE gateway_account_events;
-			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Leases') AS BLOB)`))
+			ALTER TABLE gateway_events DROP COLUMN accounts; ALTER TABLE gateway_events DROP COLUMN ordinal; DROP TABLE gateway_account_events;
+			DROP TABLE gateway_index_log; DROP TABLE gateway_index_manifests; DROP TABLE gateway_index_blocks; DROP TABLE gateway_announced; DROP TABLE IF EXISTS gateway_losses;
+			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Logged', '$.Leases') AS BLOB)`))
 		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
 		time.Sleep(5 * time.Second)
@@ -160,7 +161,7 @@ func TestAStatementOfAWindDownHasWhatWasReallyPaid(t *testing.T) {
 			c.t.Errorf("the statement is %+v", made)
 		}
 		lines := string(c.export(transfer.Period{From: made.From, To: made.To}, payments.CSV))
-		if made.Payouts.Loss != 4*dollar || !strings.Contains(lines, ",paid_out\n") || !strings.Contains(lines, ",4\n") {
+		if made.Payouts.Loss != 4*dollar || !strings.Contains(lines, ",metadata,paid_out,") || !strings.Contains(lines, ",,4,") {
 			c.t.Errorf("the loss is %s, and the lines are:\n%s", made.Payouts.Loss, lines)
 		}
 	})

@@ -21,6 +21,7 @@ type span struct {
 	kept             store.Books
 	opening, closing [len(protocol.Sides)]transfer.Block
 	batches          []int64
+	rides            rides
 }
 
 // open ends the span at one time on both ledgers.
@@ -31,7 +32,7 @@ func (b *Books) open(ctx context.Context, period transfer.Period) (s span, err e
 	if err := checkKept(period, s.kept.EntriesFrom, "sums", "statement_retention"); err != nil {
 		return s, err
 	}
-	s.Period = period
+	s.Period, s.rides = period, rides{}
 	for side, ledger := range b.Ledgers {
 		next := s.kept.Ledgers[side].Next
 		if next == 0 {
@@ -80,6 +81,8 @@ func (s *span) has(m store.Movement) bool {
 	return m.SentIn <= s.closing[m.Queue.Source()].Number && !hasEndedBefore
 }
 
+func (s *span) hasSent(m store.Movement) bool { return s.has(m) && !s.wasSentEarlier(m) }
+
 func (s *span) wasSentEarlier(m store.Movement) bool {
 	return m.SentIn <= s.opening[m.Queue.Source()].Number
 }
@@ -104,6 +107,22 @@ func kindOf(m store.Movement) payments.Kind {
 		store.Deposits: payments.Deposit, store.Burns: payments.Payout, store.Instant: payments.InstantPayment,
 		store.SponsoredDeposits: payments.SponsoredDeposit, store.SponsoredBurns: payments.SponsoredPayout,
 	}[m.Queue]
+}
+
+// eachEntry calls take with the entries of the span's batches, and finds its rides.
+func (b *Books) eachEntry(ctx context.Context, s *span, take func(store.Entry)) error {
+	for batches := range slices.Chunk(s.batches, rowsAtOnce) {
+		entries, err := b.Store.Entries(ctx, batches)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if take(e); s.hasSent(e.Movement) {
+				s.rides.board(e, b.shows(e.Account))
+			}
+		}
+	}
+	return nil
 }
 
 // eachCost calls take with each of a ledger's transactions in the span, in order.

@@ -135,6 +135,14 @@ func (c *company) check(made payments.Statement) {
 	var toOthers protocol.Amount
 	for _, side := range protocol.Sides {
 		shown, paid := c.shownByLedger(side, made.From, made.Through)
+		shown.UnsharedGasWei = made.Book(side).UnsharedGasWei
+		gas := shown.UnsharedGasWei
+		for _, kind := range [][]payments.Kind{{payments.Deposit, payments.Refill, payments.SponsoredDeposit}, {payments.Payout, payments.InstantPayment, payments.SponsoredPayout}}[side] {
+			gas = addWei(gas, made.Flows()[kind].GasWei)
+		}
+		if gas != addWei(shown.Gas[0].GasWei, "") {
+			c.t.Errorf("the shares of %s make %s wei, and the ledger took %s", side, gas, shown.Gas[0].GasWei)
+		}
 		if toOthers += paid; !reflect.DeepEqual(*made.Book(side), shown) {
 			c.t.Errorf("%s from %v to %v:\n got %s\nwant %s", side, made.From, made.Through, must.Get(json.Marshal(made.Book(side))), must.Get(json.Marshal(shown)))
 		}
@@ -155,6 +163,12 @@ func (c *company) check(made payments.Statement) {
 	}
 }
 
+func addWei(a, b string) string {
+	sum, _ := new(big.Int).SetString("0"+a, 10)
+	more, _ := new(big.Int).SetString("0"+b, 10)
+	return strings.TrimLeft(sum.Add(sum, more).String(), "0")
+}
+
 func sumOf(lines []payments.Line) (flows map[payments.Kind]*payments.Flow, transactions uint64) {
 	flows = new(payments.Statement).Flows()
 	for _, line := range lines {
@@ -163,6 +177,7 @@ func sumOf(lines []payments.Line) (flows map[payments.Kind]*payments.Flow, trans
 			continue
 		}
 		f, one := flows[line.Kind], transfer.Total{Count: 1, Amount: line.Amount}
+		f.Revenue, f.GasWei, f.FeesWei = f.Revenue+line.Revenue, addWei(f.GasWei, line.GasShareWei), addWei(f.FeesWei, line.FeesShareWei)
 		map[bool]*transfer.Total{true: &f.InFlightBefore, false: &f.Sent}[line.SentEarlier].Add(one)
 		for _, total := range map[payments.Outcome][]*transfer.Total{
 			payments.WasDelivered: {&f.Delivered}, payments.WasRefunded: {&f.Refunded}, payments.InFlight: {&f.InFlight}, payments.StillOwed: {&f.InFlight, &f.Owed},

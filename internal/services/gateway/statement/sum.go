@@ -24,39 +24,54 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 		return payments.Statement{}, err
 	}
 	flows := made.Flows()
-	var own [len(protocol.Sides)]transfer.Book
-	for batches := range slices.Chunk(s.batches, rowsAtOnce) {
-		entries, err := b.Store.Entries(ctx, batches)
-		if err != nil {
-			return payments.Statement{}, err
+	var own [len(protocol.Sides)]moved
+	if err := b.eachEntry(ctx, &s, func(e store.Entry) {
+		if b.shows(e.Account) && s.has(e.Movement) {
+			s.count(e, flows[kindOf(e.Movement)])
 		}
-		for _, e := range entries {
-			s.count(e, flows[kindOf(e.Movement)], &own)
+		if b.shows(e.Account) || b.showsTreasury() {
+			s.book(e, &own)
 		}
+	}); err != nil {
+		return payments.Statement{}, err
 	}
 	for _, side := range protocol.Sides {
 		if *made.Book(side), err = b.tie(ctx, &s, side, &own[side]); err != nil {
 			return payments.Statement{}, err
 		}
 	}
+	s.rides.charge(flows)
+	for _, flow := range flows {
+		made.Revenue += flow.Revenue
+	}
 	return made, b.checkStillKept(ctx, &s)
 }
 
-// count adds an entry to its flow if the span has it, and to the treasury's books if it moved the treasury's money in the span.
-func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Sides)]transfer.Book) {
-	isFromTreasury := e.Queue != store.SponsoredDeposits && e.Queue != store.SponsoredBurns
+// moved is what payments did to the treasury's tokens on one ledger.
+type moved struct{ paid, received, revenue protocol.Amount }
+
+// book adds what an entry did to the treasury's money in the span.
+func (s *span) book(e store.Entry, own *[len(protocol.Sides)]moved) {
+	isFromTreasury := !e.Queue.IsSponsored()
 	paysTreasury := e.Status == payments.Succeeded && e.IsToTreasury || e.Status == payments.Refunded && isFromTreasury
 	if side := e.EndsOn(); paysTreasury && s.opening[side].Number < e.EndedIn && e.EndedIn <= s.closing[side].Number {
-		own[side].Received.Add(e.Total)
-		own[side].Loss += e.Loss
+		own[side].received += e.Amount - e.Loss
 	}
-	if !s.has(e.Movement) {
-		return
+	if source := &own[e.Queue.Source()]; s.hasSent(e.Movement) {
+		source.received += e.Revenue
+		if source.revenue += e.Revenue; isFromTreasury {
+			source.paid += e.Amount
+		}
 	}
+}
+
+// count adds an entry that the span has to its flow.
+func (s *span) count(e store.Entry, flow *payments.Flow) {
 	if s.wasSentEarlier(e.Movement) {
 		flow.InFlightBefore.Add(e.Total)
-	} else if flow.Sent.Add(e.Total); isFromTreasury {
-		own[e.Queue.Source()].Sent.Add(e.Total)
+	} else {
+		flow.Sent.Add(e.Total)
+		flow.Revenue += e.Revenue
 	}
 	switch s.outcomeOf(e.Movement) {
 	case payments.WasDelivered:
@@ -75,8 +90,26 @@ func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Side
 	}
 }
 
-// tie adds the balances and the gas to what the payments did on one ledger.
-func (b *Books) tie(ctx context.Context, s *span, side protocol.Side, own *transfer.Book) (_ payments.Book, err error) {
+// tie adds the balances and the gas to what the payments did on one ledger, and divides that ledger's rides.
+func (b *Books) tie(ctx context.Context, s *span, side protocol.Side, own *moved) (_ payments.Book, err error) {
+	var spenders spenders
+	var unshared big.Int
+	for _, account := range b.Accounts {
+		spenders.find(account)
+	}
+	err = b.eachCost(ctx, s, side, func(costs []store.Cost) error {
+		for _, cost := range costs {
+			spenders.find(cost.Account).add(cost)
+			unshared.Add(&unshared, s.rides.divide(cost))
+		}
+		return nil
+	})
+	withheld := transfer.Balance{Missing: "Only the gateway's company sees the treasury's balance."}
+	book := payments.Book{Opening: withheld, Closing: withheld, Paid: own.paid, Received: own.received, Revenue: own.revenue, Gas: []payments.Gas{}}
+	if err != nil || !b.showsTreasury() {
+		return book, err
+	}
+
 	var tokens [2]transfer.Balance
 	var coins [2][]store.Coins
 	for i, at := range []transfer.Block{s.opening[side], s.closing[side]} {
@@ -84,23 +117,14 @@ func (b *Books) tie(ctx context.Context, s *span, side protocol.Side, own *trans
 			return payments.Book{}, err
 		}
 	}
-	own.SetBalances(tokens[0], tokens[1])
-	book := payments.Book{Opening: own.Opening, Closing: own.Closing, Paid: own.Sent.Amount, Received: own.PaidIn(), Outside: own.Outside}
-
-	var spenders spenders
-	for _, account := range b.Accounts {
-		spenders.find(account)
-	}
-	err = b.eachCost(ctx, s, side, func(costs []store.Cost) error {
-		for _, cost := range costs {
-			spenders.find(cost.Account).add(cost)
-		}
-		return nil
-	})
+	var tied transfer.Book
+	tied.Sent.Amount, tied.Received.Amount = own.paid, own.received
+	tied.SetBalances(tokens[0], tokens[1])
+	book.Opening, book.Closing, book.Outside, book.UnsharedGasWei = tied.Opening, tied.Closing, tied.Outside, weiOrNothing(&unshared)
 	for _, one := range spenders {
 		book.Gas = append(book.Gas, one.between(coins[0], coins[1]))
 	}
-	return book, err
+	return book, nil
 }
 
 func (b *Books) holdings(ctx context.Context, side protocol.Side, at transfer.Block) (transfer.Balance, []store.Coins, error) {

@@ -2,34 +2,52 @@ package store
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"trestle.example/trestle/client/payments"
 )
 
-// accountEventsMigration gives each row of events the accountMark of each event, and adds an index of the rows that have each mark.
-// Neither is written until the route has had a payment of an account with a name.
-var accountEventsMigration = migration{
-	statements: `
+// accountEventsMigration gives each row of events the accountMark of each event, once the route has had a payment of an account with
+// a name. It also numbers the rows, for the index of accountEvents. The ordinal of an older row is 0.
+// A table leads from an ordinal to its row, since a new index would take long to build.
+var accountEventsMigration = migration{statements: `
 ALTER TABLE gateway_events ADD COLUMN accounts BYTEA;
-CREATE TABLE gateway_account_events (account BIGINT, last BIGINT, PRIMARY KEY (account, last));
-CREATE INDEX gateway_account_events_by_last ON gateway_account_events (last)`,
-	postgresOnly: "ALTER TABLE gateway_account_events SET (vacuum_truncate = false)",
-}
+ALTER TABLE gateway_events ADD COLUMN ordinal BIGINT NOT NULL DEFAULT 0;
+CREATE TABLE gateway_account_events (ordinal BIGINT PRIMARY KEY, last BIGINT NOT NULL);
+CREATE INDEX gateway_account_events_by_last ON gateway_account_events (last)`}
 
 func marksFormat(c *coder, marks *[]uint64) { list(c, marks, func(mark *uint64) { number(c, mark) }) }
 
-// indexEvents follows saveEvents.
-func (t *session) indexEvents(rows []eventRow, left int64) {
-	var values []int64
-	for _, one := range rows {
-		left -= one.count
-		for _, mark := range slices.Compact(slices.Sorted(slices.Values(one.marks))) {
-			values = append(values, t.store.number, int64(mark), left)
-		}
+// accountTerm puts the mark first, where it chooses the block.
+func accountTerm(mark uint64) uint64 { return mark << (64 - markBits) }
+
+func (t *session) keptEvents() (kept, error) {
+	first, err := t.ordinalAfter(t.state.PrunedEvent)
+	return kept{from: first}, err
+}
+
+// ordinalAfter returns that of the first row which has an event after a number, or else the next to be used.
+func (t *session) ordinalAfter(after int64) (int64, error) {
+	first, previous := t.state.EventRows+1, t.state.LastEvent
+	err := t.each(func(row scanner) error { return row.Scan(&first, &previous) }, "SELECT ordinal, previous FROM gateway_events WHERE last > $1 ORDER BY last LIMIT 1", after)
+	if err == nil && previous > after {
+		err = errEventsMissing
 	}
-	t.execGiven(`INSERT INTO gateway_account_events
-		SELECT account, (SELECT last FROM gateway_last_events own WHERE own.route = given.route ORDER BY last DESC LIMIT 1) - later FROM given`, []string{"route", "account", "later"}, values)
+	return first, err
+}
+
+// rowsWith returns the ordinals of the first rows that have an event after a number, and a mark.
+func (t *session) rowsWith(mark uint64, after int64, most int) ([]int64, error) {
+	if after >= t.state.LastEvent {
+		return nil, nil
+	}
+	index := t.queueIndex(accountEvents, wholeLog)
+	first, err := t.ordinalAfter(after)
+	if err != nil {
+		return nil, err
+	}
+	return index.first(wanted{terms: []uint64{accountTerm(mark)}}, span{first, math.MaxInt64}, true, most)
 }
 
 // EventsOf is Events for one account. Its work does not grow with the others' events. It returns none only if there are none.
@@ -61,11 +79,11 @@ func (t *session) readEventsOf(mark uint64, after int64, limit int) (events []ev
 	case mark == 0 && after < *from:
 		return t.readEvents(after, *from, limit)
 	}
-	lasts, err := column[int64](t, "SELECT last FROM gateway_account_events WHERE account = $1 AND last > $2 ORDER BY last LIMIT $3", int64(mark), after, mostRows)
-	hasMore = len(lasts) == mostRows
-	for atOnce := 4; err == nil && len(lasts) > 0 && len(events) < limit; atOnce *= 2 {
-		part := lasts[:min(atOnce, len(lasts))]
-		lasts = lasts[len(part):]
+	ordinals, err := t.rowsWith(mark, after, mostRows)
+	hasMore = len(ordinals) == mostRows
+	for atOnce := 4; err == nil && len(ordinals) > 0 && len(events) < limit; atOnce *= 2 {
+		part := ordinals[:min(atOnce, len(ordinals))]
+		ordinals = ordinals[len(part):]
 		missing := len(part)
 		err = t.each(func(rows scanner) error {
 			var stored storedEvents
@@ -83,10 +101,10 @@ func (t *session) readEventsOf(mark uint64, after int64, limit int) (events []ev
 			}
 			missing--
 			return nil
-		}, "SELECT last, created, batch, body, accounts FROM gateway_events WHERE last = ANY($1) ORDER BY last", part)
+		}, "SELECT last, created, batch, body, accounts FROM gateway_events WHERE last IN (SELECT last FROM gateway_account_events WHERE ordinal = ANY($1)) ORDER BY last", part)
 		if err == nil && missing > 0 {
 			err = errEventsMissing
 		}
 	}
-	return events[:min(len(events), limit)], hasMore || len(lasts) > 0 || len(events) > limit, err
+	return events[:min(len(events), limit)], hasMore || len(ordinals) > 0 || len(events) > limit, err
 }

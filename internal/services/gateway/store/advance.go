@@ -67,7 +67,7 @@ func (t *session) record(b *Batch, reports []Report, tooLate error) error {
 	left, err := t.advance(b, reports, tooLate)
 	if err == nil && b.Number != NoBatch {
 		t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1", b.Number, t.endOf(b), left, encodeRow(batchProgressFormat, b))
-		t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(b), t.encodeEntries(b))
+		t.reenter(b)
 	}
 	return err
 }
@@ -121,6 +121,7 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 			}
 		}
 		delete(states, r.Seq)
+		t.postProgress(r.Seq, &was.Progress, &step.Progress)
 		steps = append(steps, transition{r.Seq, was.Progress, step})
 	}
 	t.savePlaces(b, steps)

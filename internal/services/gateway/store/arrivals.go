@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"trestle.example/trestle/internal/services/gateway/payment"
@@ -11,18 +12,21 @@ import (
 // Accept takes no lock, so it can give a payment neither a Seq nor a slot. It stores a group of payments as one arrival.
 // Every write that holds the route's lock begins by taking the arrivals into the queue, and so sees all that was acknowledged before it.
 
-// arrivalsMigration adds the arrivals, and a hold on each claim that one of them has.
+// arrivalsMigration adds the arrivals, and a hold on each claim that one of them has. No index has an arrival yet, so
+// gateway_announced has a second record of each.
 //
 // On PostgreSQL an arrival's number is its transaction's. Every one below the state's column arrivals has ended and been taken in,
 // so no reader passes their dead rows, however long a backup keeps those.
 var arrivalsMigration = migration{
 	statements: `
 CREATE TABLE gateway_arrivals (number BIGINT, token BIGINT, created BIGINT NOT NULL, queues BIGINT NOT NULL, body BYTEA NOT NULL, PRIMARY KEY (number, token));
+CREATE TABLE gateway_announced (number BIGINT, token BIGINT, PRIMARY KEY (number, token));
 CREATE TABLE gateway_holds (claim BIGINT PRIMARY KEY, body BYTEA NOT NULL);
 ALTER TABLE gateway_state ADD COLUMN arrivals BIGINT NOT NULL DEFAULT 0`,
 	postgresOnly: `
 ALTER TABLE gateway_arrivals ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_arrivals SET (vacuum_truncate = false, toast.vacuum_truncate = false);
+ALTER TABLE gateway_announced SET (vacuum_truncate = false);
 ALTER TABLE gateway_holds SET (vacuum_truncate = false)`,
 }
 
@@ -81,6 +85,7 @@ func (t *session) saveArrival(a *arrival) {
 	}
 	t.queue(func(row scanner) error { return row.Scan(&a.created) },
 		"INSERT INTO gateway_arrivals VALUES ("+number+", $1, "+t.store.clock()+", $2, $3) RETURNING created", int64(a.token), queues, encodeRow(arrivalFormat, a))
+	t.exec("INSERT INTO gateway_announced SELECT number, token FROM gateway_arrivals WHERE "+isPending+" AND token + 0 = $1", int64(a.token))
 }
 
 func (t *session) queueArrivals(found *[]arrival, and string, args ...any) {
@@ -114,14 +119,32 @@ func (t *session) newcomers(tokens []int64) (all []newcomer, _ error) {
 	return all, err
 }
 
+// pending is what a write finds to take in.
+type pending struct {
+	arrivals []arrival
+	// announced is read first, so each of its tokens is an arrival's.
+	announced map[int64]bool
+}
+
+var errArrivalMissing = fmt.Errorf("%w: some payments that were acknowledged are missing", errCorrupt)
+
 // queuePending asks for all arrivals, and for the page that their payments will join.
-func (t *session) queuePending(found *[]arrival) {
-	t.queueArrivals(found, "")
+func (t *session) queuePending(found *pending) {
+	found.announced = map[int64]bool{}
+	t.queueSet(found.announced, "SELECT token FROM gateway_announced WHERE "+isPending)
+	t.queueArrivals(&found.arrivals, "")
 	t.queuePages(new([]*page), "number >= 0 AND EXISTS (SELECT 1 FROM gateway_arrivals WHERE "+isPending+") ORDER BY number DESC LIMIT 1")
 }
 
 // takeIn moves what queuePending has read into the queue.
-func (t *session) takeIn(arrivals []arrival) error {
+func (t *session) takeIn(found pending) error {
+	arrivals := found.arrivals
+	for _, a := range arrivals {
+		delete(found.announced, int64(a.token))
+	}
+	if len(found.announced) > 0 && t.state.Stale == "" {
+		return errArrivalMissing
+	}
 	if len(arrivals) == 0 {
 		return nil
 	}
@@ -131,6 +154,9 @@ func (t *session) takeIn(arrivals []arrival) error {
 	for _, a := range arrivals {
 		t.state.noteArrival(&a)
 		t.askToNoteRefusals(a.refused...)
+		for i := range a.refused {
+			t.postKey(ofOtherKey, short(a.refused[i][:]))
+		}
 		for i := range a.newcomers {
 			n := &a.newcomers[i]
 			n.ID = IDIn(n.Account, n.Key)
@@ -141,6 +167,7 @@ func (t *session) takeIn(arrivals []arrival) error {
 			}
 		}
 		t.exec("DELETE FROM gateway_arrivals WHERE number = $1 AND token = $2", a.number, int64(a.token))
+		t.exec("DELETE FROM gateway_announced WHERE number = $1 AND token = $2", a.number, int64(a.token))
 	}
 	t.insert("gateway_payments", rows, "")
 	if len(holds) > 0 {
@@ -171,6 +198,8 @@ func (t *session) enqueue(p *Payment, own claim) row {
 		t.state.AccountsAfter = new(t.state.LastEvent)
 	}
 	t.setSlot(p.Seq, slot{stage: queued, queue: p.Queue, isRefill: p.IsRefill, amount: p.amount(), account: accountMark(p.Account)})
+	t.postKey(ofPayment, short(p.ID[:]))
+	t.postRequest(p)
 	return row{[]int64{p.Seq, short(p.ID[:]), own.short(), shortOfText(p.Request.Reference), p.mark().Created}, encodeRow(paymentFormat, p)}
 }
 

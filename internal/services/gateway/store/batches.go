@@ -76,7 +76,7 @@ func (t *session) seal(b *Batch, isLogged bool) error {
 // sealAlone gives a queued payment an end or a doubt, in a batch of its own.
 func (t *session) sealAlone(p Payment, as payments.Progress) error {
 	shown := t.store.present(p, t.store.claimOf(p).ref, as)
-	member := Member{Seq: p.Seq, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: as}
+	member := Member{Seq: p.Seq, Account: p.Account, Tag: p.ID.Tag(), Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref, Progress: as}
 	return t.seal(&Batch{Queue: t.slot(p.Seq).queue, IsCarried: true, Members: []Member{p.withTerms(member)}}, true)
 }
 
@@ -149,7 +149,9 @@ func (t *session) batch(number int64) (b Batch, err error) {
 
 func (t *session) queueBatch(b *Batch, number int64) {
 	*b = Batch{}
-	t.queue(b.scan, selectBatch, number)
+	if t.queue(b.scan, selectBatch, number); t.hasLock {
+		t.queueLife(number)
+	}
 }
 
 const selectBatch = "SELECT number, b.body, p.body FROM gateway_batches b JOIN gateway_progress p USING (number) WHERE number = $1"

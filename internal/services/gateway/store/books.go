@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -68,7 +67,9 @@ type Coins struct {
 	Wei     *big.Int
 }
 
-func blockKey(side protocol.Side, block uint64) int64 { return int64(side)<<56 | int64(block) }
+const sideShift = 56
+
+func blockKey(side protocol.Side, block uint64) int64 { return int64(side)<<sideShift | int64(block) }
 
 // Books returns how much statements can cover.
 func (s *Store) Books(ctx context.Context) (Books, error) {
@@ -87,6 +88,7 @@ func (s *Store) Book(ctx context.Context, side protocol.Side, from uint64, to Bo
 		var rows []row
 		for _, ofBlock := range costs {
 			if len(ofBlock) > 0 {
+				t.postRow(costsTable, blockKey(side, ofBlock[0].Block))
 				rows = append(rows, row{[]int64{blockKey(side, ofBlock[0].Block), t.now}, encodeRow(costsFormat, &ofBlock)})
 			}
 		}
@@ -98,7 +100,11 @@ func (s *Store) Book(ctx context.Context, side protocol.Side, from uint64, to Bo
 // Costs returns the transactions of the blocks from first to last, in order.
 func (s *Store) Costs(ctx context.Context, side protocol.Side, first, last uint64) ([]Cost, error) {
 	return reading(ctx, s, func(t *session) ([]Cost, error) {
-		return decodeLists(t, costsFormat, "SELECT body FROM gateway_costs WHERE block >= $1 AND block <= $2 ORDER BY block", blockKey(side, first), blockKey(side, last))
+		var keys []int64
+		for block := first; block <= last; block++ {
+			keys = append(keys, blockKey(side, block))
+		}
+		return readBook(t, costsTable, costsFormat, keys, t.state.PrunedCosts[side])
 	})
 }
 
@@ -124,25 +130,36 @@ func (s *Store) Holdings(ctx context.Context, side protocol.Side, block uint64) 
 
 // PruneBooks deletes the entries, costs and holdings that are older than a retention.
 func (s *Store) PruneBooks(ctx context.Context, retention time.Duration) error {
-	return s.writeWhile(ctx, func(t *session) (hasDeleted bool, _ error) {
+	return s.writeWhile(ctx, func(t *session) (hasMore bool, _ error) {
 		before := t.longerAgoThan(retention)
-		for _, old := range []struct{ table, key, where string }{
-			{"gateway_entries", "number", "sealed < $1 AND ended <> 0 AND ended < $1"},
-			{"gateway_costs", "block", "created < $1"},
-			{"gateway_holdings", "block", "created < $1"},
-		} {
-			keys, err := column[int64](t, "SELECT "+old.key+" FROM "+old.table+" WHERE "+old.where+" LIMIT $2", before, pagesAtOnce*pageSize)
-			if err != nil {
-				return false, err
-			} else if len(keys) > 0 {
-				t.exec("DELETE FROM "+old.table+" WHERE "+old.key+" = ANY($1)", keys)
-				if old.table == "gateway_entries" {
-					t.state.PrunedEntry = max(t.state.PrunedEntry, slices.Max(keys))
-				}
-				hasDeleted, t.state.Books.EntriesFrom = true, laterOf(t.state.Books.EntriesFrom, before+clockSlack.Microseconds())
-			}
+		const atOnce = pagesAtOnce * pageSize
+		var entries []int64
+		if err := t.each(func(rows scanner) error {
+			var number int64
+			var was life
+			err := rows.Scan(&number, &was.sealed, &was.ended)
+			entries, t.state.PrunedEntry = append(entries, number), max(t.state.PrunedEntry, number)
+			t.state.LongLived -= was.longCount()
+			return err
+		}, "SELECT number, sealed, ended FROM gateway_entries WHERE sealed < $1 AND ended <> 0 AND ended < $1 LIMIT $2", before, atOnce); err != nil {
+			return false, err
 		}
-		return hasDeleted, nil
+		costs, err := column[int64](t, "SELECT block FROM gateway_costs WHERE created < $1 LIMIT $2", before, atOnce)
+		if err != nil {
+			return false, err
+		}
+		for _, key := range costs {
+			t.state.PrunedCosts[key>>sideShift] = max(t.state.PrunedCosts[key>>sideShift], key)
+		}
+		holdings, err := column[int64](t, "SELECT block FROM gateway_holdings WHERE created < $1 LIMIT $2", before, atOnce)
+		if err != nil || len(entries)+len(costs)+len(holdings) == 0 {
+			return false, err
+		}
+		t.exec("DELETE FROM gateway_entries WHERE number = ANY($1)", entries)
+		t.exec("DELETE FROM gateway_costs WHERE block = ANY($1)", costs)
+		t.exec("DELETE FROM gateway_holdings WHERE block = ANY($1)", holdings)
+		t.state.Books.EntriesFrom = laterOf(t.state.Books.EntriesFrom, before+clockSlack.Microseconds())
+		return true, nil
 	})
 }
 

@@ -36,8 +36,9 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		position, _ := ok(migrated.LeaseFeed(ctx, "books", "replica", time.Minute)).Position()
 		f.equal(ok(migrated.Events(ctx, position, 10)), events[1:])
 		batches := ok(replicaOf(f, f.location).BatchesAround(ctx, transfer.Period{From: time.Now(), To: time.Now()}))
+		sourceTx := events[len(events)-1].Payment.Source.Hash
 		f.equal(ok(migrated.Entries(ctx, batches)), []Entry{{
-			Movement: Movement{Queue: Deposits, Status: payments.Sent, SentIn: 20}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},
+			Movement: Movement{Queue: Deposits, Status: payments.Sent, SentIn: 20, SourceTx: sourceTx}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},
 		}})
 	})
 }
@@ -46,10 +47,12 @@ func TestAPeriodsBatchesIncludeThoseThatStayedOpenForLong(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		ctx, day := f.Context(), func(n float64) time.Time { return time.Unix(1_700_000_000+int64(n*86_400), 0) }
 		f.deposits(1, 6)
-		for _, life := range [][2]float64{{1, 1.1}, {1, 5.5}, {2, 3}, {4.9, 5.01}, {5.5, 5.6}, {7, 7.1}} {
+		for _, days := range [][2]float64{{1, 1.1}, {1, 5.5}, {2, 3}, {4.9, 5.01}, {5.5, 5.6}, {7, 7.1}} {
 			number := f.seal(Deposits, 1).Number
 			f.is(f.write(ctx, func(t *session) error {
-				t.exec("UPDATE gateway_entries SET sealed = $2, ended = $3 WHERE number = $1", number, day(life[0]).UnixMicro(), day(life[1]).UnixMicro())
+				lived := life{day(days[0]).UnixMicro(), day(days[1]).UnixMicro()}
+				t.exec("UPDATE gateway_entries SET sealed = $2, ended = $3 WHERE number = $1", number, lived.sealed, lived.ended)
+				t.state.LongLived += lived.longCount() - 1
 				return nil
 			}), nil)
 		}

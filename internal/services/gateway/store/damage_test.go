@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
@@ -204,22 +205,39 @@ func TestAHiddenEventIsMissed(t *testing.T) {
 	f.is(f.tryAccept("new"), ErrStale)
 }
 
-func TestHiddenEntriesAndDeferralsAreMissed(t *testing.T) {
+func TestHiddenRowsOfStatementsEventsAndDeferralsAreMissed(t *testing.T) {
 	statement := func(f *fixture) error {
-		return errOf(f.BatchesAround(f.Context(), transfer.Period{From: time.Now(), To: time.Now()}))
+		batches, err := f.BatchesAround(f.Context(), transfer.Period{From: time.Now(), To: time.Now()})
+		return cmp.Or(err, errOf(f.Entries(f.Context(), batches)))
 	}
+	events := func(f *fixture) error { return errOf(f.EventsOf(f.Context(), "partner", 0, 10)) }
 	for hide, read := range map[string]func(*fixture) error{
-		"gateway_entries WHERE number = 1": statement, "gateway_entries WHERE number = 2": statement,
+		"gateway_entries WHERE number = 1": statement, "gateway_entries WHERE number = 3": statement, "gateway_entries WHERE number = 4": statement,
+		"gateway_costs":          func(f *fixture) error { return errOf(f.Costs(f.Context(), protocol.Brindle, 1, 9)) },
+		"gateway_account_events": events, "gateway_index_log": events,
 		"gateway_verdicts": func(f *fixture) error { return f.Prune(f.Context(), time.Hour) },
+		"gateway_arrivals": func(f *fixture) error { return f.catchUp(f.Context()) },
 	} {
 		f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
-		f.pay(1, 1)
+		f.deposits(1, 1)
+		f.seal(Deposits, 1) // It stays open, and is the oldest of two that were sealed days ago.
 		f.pay(2, 2)
-		f.deposits(3, 3)
-		f.judge(Verdict{Seq: 3, Until: time.Now().Add(time.Hour), Reason: payments.Reason{Code: "screening_hold"}})
+		ok(f.db.Writer.Exec("UPDATE gateway_entries SET sealed = sealed - 2e11, ended = ended - sign(ended) * 2e11"))
+		f.pay(3, 3)
+		partners := deposit("4")
+		partners.Account = "partner"
+		f.accept(partners)
+		b := f.seal(Deposits, 1)
+		f.record(b, payments.Succeeded, b.Members)
+		f.deposits(5, 5)
+		f.judge(Verdict{Seq: 5, Until: time.Now().Add(time.Hour), Reason: payments.Reason{Code: "screening_hold"}})
+		f.is(f.Book(t.Context(), protocol.Brindle, 0, Booked{Next: 10}, [][]Cost{{{Block: 7}}}), nil)
 		f.is(read(f), nil)
+		f.is(f.tryAccept("6"), nil)
 		ok(f.db.Writer.Exec("DELETE FROM " + hide))
 		f.is(read(f), errCorrupt)
 		f.is(f.Fault(), errCorrupt)
+		f.is(f.catchUp(t.Context()), nil)
+		f.equal(ok(replicaOf(t, f.location).NeedsRecovery(t.Context())), isDamaged)
 	}
 }

@@ -1,10 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
@@ -18,6 +19,8 @@ type Movement struct {
 	Status       payments.Status // Sent, Owed, Succeeded, Refunded or Voided
 	SentIn       uint64          // a block of the queue's source
 	EndedIn      uint64          // the block of EndsOn in which it got any other status than Sent
+	Account      string
+	SourceTx     common.Hash
 }
 
 // EndsOn is the ledger on which the payment is delivered, refunded or owed.
@@ -35,13 +38,14 @@ func (m Movement) EndsOn() protocol.Side {
 type Entry struct {
 	Movement
 	transfer.Total
-	Loss protocol.Amount // what a wind-down kept back
+	Loss    protocol.Amount // what a wind-down kept back
+	Revenue protocol.Amount // the fees that they paid to the treasury
 }
 
 // movementOf also says whether statements count a member.
 func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	p := &m.Progress
-	moved := Movement{b.Queue, m.Recipient == t.store.treasury && m.LastChain == 0, p.Status, p.Source.Block, p.Destination.Block}
+	moved := Movement{b.Queue, m.Recipient == t.store.treasury && m.LastChain == 0, p.Status, p.Source.Block, p.Destination.Block, m.Account, p.Source.Hash}
 	if p.Status == payments.Sent || p.Status == payments.Delivered { // A delivery that is not final is in no statement yet.
 		moved.Status, moved.EndedIn = payments.Sent, 0
 	} else if p.Status == payments.Voided || p.Status == payments.Succeeded && m.LastChain != 0 { // No block of the route has that end.
@@ -54,16 +58,18 @@ func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 
 func (t *session) encodeEntries(b *Batch) []byte {
 	var entries []Entry
+	places := map[Movement]int{}
 	for i := range b.Members {
 		m := &b.Members[i]
 		moved, counts := t.movementOf(b, m)
 		if !counts {
 			continue
 		}
-		at := slices.IndexFunc(entries, func(e Entry) bool { return e.Movement == moved })
-		if at < 0 {
-			at, entries = len(entries), append(entries, Entry{Movement: moved})
+		at, isKnown := places[moved]
+		if !isKnown {
+			at, places[moved], entries = len(entries), len(entries), append(entries, Entry{Movement: moved})
 		}
+		entries[at].Revenue += m.Progress.FeePaid
 		if entries[at].Add(transfer.Total{Count: 1, Amount: m.Amount}); m.Progress.PaidOut != nil {
 			entries[at].Loss += m.Amount - *m.Progress.PaidOut
 		}
@@ -73,9 +79,46 @@ func (t *session) encodeEntries(b *Batch) []byte {
 
 // enter has statements count a batch. Each change of the batch then rewrites its entries, in the same commit.
 func (t *session) enter(b *Batch, sealed int64) {
-	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4, $5)", b.Number, sealed, t.entryEnd(b), t.encodeEntries(b), t.state.LastEntry)
-	t.state.LastEntry = b.Number
+	now := life{sealed, t.entryEnd(b)}
+	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4)", b.Number, now.sealed, now.ended, t.encodeEntries(b))
+	t.postRow(entriesTable, b.Number)
+	t.lives[b.Number] = now
+	t.state.LongLived += now.longCount()
 }
+
+// reenter rewrites the entries of a batch that this transaction has read or sealed, if it has any.
+func (t *session) reenter(b *Batch) {
+	if was, isEntered := t.lives[b.Number]; isEntered {
+		now := life{was.sealed, t.entryEnd(b)}
+		t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, now.ended, t.encodeEntries(b))
+		t.lives[b.Number] = now
+		t.state.LongLived += now.longCount() - was.longCount()
+	}
+}
+
+// life is the times in a row of entries.
+type life struct{ sealed, ended int64 }
+
+// longCount is 1 if isLongLived selects the row.
+func (l life) longCount() int64 {
+	if l.ended == 0 || l.ended-l.sealed > longLife.Microseconds() {
+		return 1
+	}
+	return 0
+}
+
+func (t *session) queueLife(number int64) {
+	t.queue(func(row scanner) error {
+		var stored life
+		err := row.Scan(&stored.sealed, &stored.ended)
+		t.lives[number] = stored
+		return err
+	}, "SELECT sealed, ended FROM gateway_entries WHERE number = $1", number)
+}
+
+var longLivedMigration = migration{fill: func(t *session) error {
+	return t.each(func(row scanner) error { return row.Scan(&t.state.LongLived) }, "SELECT count(*) FROM gateway_entries WHERE "+isLongLived)
+}}
 
 // entryEnd is endOf by the clock that dates entries: this process's. It must agree with the ledgers' to read them at all, and the
 // database's need not.
@@ -116,27 +159,51 @@ const (
 func (s *Store) BatchesAround(ctx context.Context, period transfer.Period) ([]int64, error) {
 	return reading(ctx, s, func(t *session) ([]int64, error) {
 		from, to := period.From.Add(-clockSlack).UnixMicro(), period.To.Add(clockSlack).UnixMicro()
-		numbers, err := column[int64](t, "SELECT number FROM gateway_entries WHERE "+isLongLived+" AND (ended = 0 OR ended >= $1)", from)
-		if err = cmp.Or(err, t.checkEntries(from-longLife.Microseconds(), to)); err != nil {
+		numbers, err := t.longLivedSince(from)
+		if err != nil {
 			return nil, err
 		}
-		const end = "SELECT number FROM (SELECT number FROM gateway_entries WHERE sealed >= $1 AND sealed <= $2 ORDER BY "
-		ends, err := column[int64](t, end+"sealed, number LIMIT 1) AS oldest UNION ALL "+end+"sealed DESC, number DESC LIMIT 1) AS newest",
-			max(from-longLife.Microseconds(), undated+1), to)
-		if len(ends) > 0 {
-			for number, last := slices.Min(ends), slices.Max(ends); number <= last; number++ {
-				numbers = append(numbers, number)
-			}
+		// It takes all between the nearest rows outside, so a hidden row can only widen that. A clock that stepped back can put the ends inside.
+		const oldest, newest = " ORDER BY sealed, number LIMIT 1)", " ORDER BY sealed DESC, number DESC LIMIT 1)"
+		const inside = "(SELECT number FROM gateway_entries WHERE sealed >= $1 AND sealed <= $2"
+		var first, last int64
+		var ends [2]*int64
+		err = t.each(func(row scanner) error { return row.Scan(&first, &last, &ends[0], &ends[1]) },
+			"SELECT coalesce((SELECT number FROM gateway_entries WHERE sealed > 0 AND sealed < $1"+newest+", $3) + 1, "+
+				"coalesce((SELECT number FROM gateway_entries WHERE sealed > $2"+oldest+" - 1, $4), "+inside+oldest+", "+inside+newest,
+			max(from-longLife.Microseconds(), undated+1), to, t.state.PrunedEntry, t.state.LastBatch)
+		if ends[0] != nil {
+			first, last = min(first, *ends[0], *ends[1]), max(last, *ends[0], *ends[1])
+		}
+		for number := first; number <= last; number++ {
+			numbers = append(numbers, number)
 		}
 		slices.Sort(numbers)
 		return slices.Compact(numbers), err
 	})
 }
 
+// longLivedSince reads all of those rows, to compare them with their count.
+func (t *session) longLivedSince(from int64) (numbers []int64, _ error) {
+	missing := t.state.LongLived
+	err := t.each(func(rows scanner) error {
+		var number, ended int64
+		err := rows.Scan(&number, &ended)
+		if missing--; ended == 0 || ended >= from {
+			numbers = append(numbers, number)
+		}
+		return err
+	}, "SELECT number, ended FROM gateway_entries WHERE "+isLongLived)
+	if err == nil && missing > 0 {
+		err = errBooksMissing
+	}
+	return numbers, err
+}
+
 // Entries returns the entries of some batches.
 func (s *Store) Entries(ctx context.Context, batches []int64) ([]Entry, error) {
 	return reading(ctx, s, func(t *session) ([]Entry, error) {
-		return decodeLists(t, entriesFormat, "SELECT body FROM gateway_entries WHERE number = ANY($1)", batches)
+		return readBook(t, entriesTable, entriesFormat, batches, t.state.PrunedEntry)
 	})
 }
 

@@ -33,6 +33,7 @@ const lastEventOfRoute = "(SELECT last FROM gateway_last_events WHERE route = r.
 // eventRow is the events of one call of appendEvents.
 type eventRow struct {
 	batch, count int64
+	ordinal      int64
 	body         []byte
 	marks        []uint64 // of their accounts, once the route has several
 }
@@ -45,9 +46,13 @@ func (t *session) appendEvents(batch int64, changes []change) {
 	if len(changes) == 0 {
 		return
 	}
-	one := eventRow{batch: batch, count: int64(len(changes)), body: encodeRow(changesFormat, &changes)}
+	t.state.EventRows++
+	one := eventRow{batch: batch, count: int64(len(changes)), ordinal: t.state.EventRows, body: encodeRow(changesFormat, &changes)}
 	if t.state.AccountsAfter != nil {
 		one.marks = mapped(changes, func(c change) uint64 { return t.slot(c.seq).account })
+		for _, mark := range slices.Compact(slices.Clone(one.marks)) {
+			t.post(accountEvents, accountTerm(mark), one.ordinal)
+		}
 	}
 	t.events = append(t.events, one)
 }
@@ -68,16 +73,18 @@ func (t *session) saveEvents() {
 	t.lock(eventsLock)
 	t.exec("UPDATE gateway_last_events SET last = greatest((SELECT max("+lastEventOfRoute+") FROM gateway_routes r), last, $1) + $2 WHERE route = $3 AND last = $4",
 		t.earliest(), left, t.store.number, t.state.LastEvent)
-	defer t.indexEvents(t.events, left)
 	for i, one := range t.events {
 		left -= one.count
 		var marks []byte
 		if one.marks != nil {
 			marks = encodeRow(marksFormat, &one.marks)
 		}
-		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END, $9
+		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END, $9, $10
 			FROM (SELECT last FROM gateway_last_events WHERE route = $8 ORDER BY last DESC LIMIT 1) AS own`,
-			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks)
+			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks, one.ordinal)
+		if marks != nil {
+			t.exec("INSERT INTO gateway_account_events SELECT $1, last FROM gateway_events ORDER BY last DESC LIMIT 1", one.ordinal)
+		}
 	}
 	t.events = nil
 }

@@ -116,7 +116,7 @@ func (f *fixture) plan(queue Queue, limit int) Batch {
 	b := Batch{Queue: queue, After: 9}
 	for _, p := range ok(f.term.Queued(f.Context(), queue, limit)) {
 		shown := f.present(p, f.claimOf(p).ref, payments.Progress{})
-		m := Member{Seq: p.Seq, Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref}
+		m := Member{Seq: p.Seq, Account: p.Account, Sender: shown.Sender, Recipient: shown.Recipient, Amount: shown.Amount, Ref: shown.Ref}
 		if m.Ref == (common.Hash{}) {
 			m.Tag, m.Ref = p.ID.Tag(), ok(transfer.Numbered{Series: "term", Number: uint64(p.Seq)}.Ref())
 		}

@@ -115,7 +115,8 @@ func batchFormat(c *coder, b *Batch) {
 	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != reads.Tag{} })
 	haveTerms := slices.ContainsFunc(b.Members, func(m Member) bool { return m.LastChain != 0 || m.FeeTo != common.Address{} })
 	hasNotes, hasTerms := len(b.Notes) > 0, b.Terms != Terms{} || haveTerms
-	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes, &hasTerms); hasNotes {
+	hasAccounts := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Account != "" })
+	if flaggedQueue(c, &b.Queue, &hasTails, &hasNotes, &hasTerms, &hasAccounts); hasNotes {
 		text(c, &b.Notes)
 	}
 	if hasTerms {
@@ -126,9 +127,12 @@ func batchFormat(c *coder, b *Batch) {
 	c.array(b.Link.ID[:])
 	number(c, &b.After)
 	var seq int64
+	var accounts names
 	last := new(Member)
 	list(c, &b.Members, func(m *Member) {
-		near(c, &m.Seq, &seq)
+		if near(c, &m.Seq, &seq); hasAccounts {
+			accounts.next(c, &m.Account)
+		}
 		if c.array(m.Tag[:]); hasTails {
 			c.array(m.Tail[:])
 		}
@@ -141,6 +145,29 @@ func batchFormat(c *coder, b *Batch) {
 		}
 		last = m
 	})
+}
+
+// names codes texts that repeat. Each is spelled out once, and then named by its place.
+type names struct {
+	all    []string
+	places map[string]int
+}
+
+func (n *names) next(c *coder, name *string) {
+	place, isKnown := n.places[*name]
+	if !isKnown {
+		place = len(n.all)
+	}
+	switch number(c, &place); {
+	case place < 0 || place > len(n.all):
+		c.isBroken = true
+	case place < len(n.all):
+		*name = n.all[place]
+	default:
+		text(c, name)
+		n.all = append(n.all, *name)
+		put(&n.places, *name, place)
+	}
 }
 
 // change is a payment's new Progress.
@@ -283,9 +310,16 @@ func reasonFormat(c *coder, r *payments.Reason) {
 }
 
 func entriesFormat(c *coder, entries *[]Entry) {
+	var lastTx common.Hash
 	list(c, entries, func(e *Entry) {
 		number(c, &e.Queue)
-		c.flag(&e.IsToTreasury)
+		hasTx := e.SourceTx != common.Hash{} // An entry of schema 12 has none of these.
+		if c.flag(&e.IsToTreasury, &hasTx); hasTx {
+			c.like(e.SourceTx[:], lastTx[:])
+			text(c, &e.Account)
+			number(c, &e.Revenue)
+			lastTx = e.SourceTx
+		}
 		text(c, &e.Status)
 		number(c, &e.SentIn)
 		number(c, &e.EndedIn)

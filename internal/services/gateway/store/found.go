@@ -305,7 +305,7 @@ func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, re
 		if i < 0 {
 			i, batches = len(batches), append(batches, Batch{Queue: f.sentIn(), After: f.Block - 1, IsCarried: true})
 		}
-		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref, LastChain: f.LastChain}
+		member := Member{Seq: p.Seq, Account: p.Account, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref, LastChain: f.LastChain}
 		batches[i].Members = append(batches[i].Members, member)
 	}
 	return batches, rest

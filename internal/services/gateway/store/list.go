@@ -30,6 +30,7 @@ type Filter struct {
 	Reference, LedgerReference string
 	Status                     payments.Status
 	Direction                  protocol.Direction
+	Search
 	// From and Before bound the time of creation. From itself is included.
 	From, Before  time.Time
 	IsOldestFirst bool
@@ -66,7 +67,11 @@ func (s *Store) listPart(ctx context.Context, f Filter) (part listPart, _ error)
 		return part, err
 	}
 	f.Limit = f.limit()
-	err = s.readCaughtUp(ctx, ofAnything, func(t *session) (err error) {
+	awaited := int64(ofAnything)
+	if f.Search != (Search{}) { // It may lag, and so never needs the route's lock.
+		awaited = 0
+	}
+	err = s.readCaughtUp(ctx, awaited, func(t *session) (err error) {
 		part, err = t.list(f, within)
 		return err
 	})
@@ -77,6 +82,8 @@ func (t *session) list(f Filter, within span) (listPart, error) {
 	search := t.searchPages
 	if f.Reference != "" || f.LedgerReference != "" {
 		search = t.searchReference
+	} else if f.Search != (Search{}) {
+		search = t.searchIndex
 	}
 	seqs, next, err := search(f, within)
 	if err == nil && f.Status == payments.Queued && !f.HasUnwitnessed && t.state.Unwitnessed.HeldSince != 0 {
@@ -100,7 +107,7 @@ func (t *session) list(f Filter, within span) (listPart, error) {
 	}
 	part := listPart{payments: shown[:0], next: next, newest: t.state.Newest.Seq, stale: t.state.checkFresh()}
 	for i := range shown {
-		if f.Status == "" || shown[i].Status == f.Status {
+		if (f.Status == "" || shown[i].Status == f.Status) && f.matches(&shown[i]) {
 			part.payments, part.seqs = append(part.payments, shown[i]), append(part.seqs, found[i].Seq)
 		}
 	}
@@ -175,12 +182,17 @@ func (f Filter) orderBy(column string) string {
 	return " ORDER BY " + column + " DESC"
 }
 
+// mostCandidates is how many Seqs an index is asked for.
+func (f Filter) mostCandidates() int {
+	if f.Status == "" && f.Direction == "" && f.From.IsZero() && f.Before.IsZero() {
+		return f.Limit + 1
+	}
+	return referencesSearched
+}
+
 // searchReference returns the Seqs that may match, in the list's order, and where the search stopped if it is unfinished.
 func (t *session) searchReference(f Filter, within span) (seqs []int64, next int64, err error) {
-	most := referencesSearched
-	if f.Status == "" && f.Direction == "" && f.From.IsZero() && f.Before.IsZero() {
-		most = f.Limit + 1
-	}
+	most := f.mostCandidates()
 	condition, wanted := "reference = $1 AND reference <> 0", any(shortOfText(f.Reference))
 	if f.LedgerReference != "" {
 		ref := client.Text(f.LedgerReference).Ref()
@@ -189,14 +201,13 @@ func (t *session) searchReference(f Filter, within span) (seqs []int64, next int
 	}
 	seqs, err = column[int64](t, "SELECT seq FROM gateway_payments WHERE "+condition+" AND seq >= $2 AND seq <= $3"+
 		f.orderBy("seq")+" LIMIT $4", wanted, within.first, within.last, most)
-	if err == nil {
-		err = t.loadSlots(seqs...)
-	}
 	if len(seqs) == most {
 		next = seqs[most-1]
 	}
-	kinds := f.kinds()
-	return slices.DeleteFunc(seqs, func(seq int64) bool { return kinds&kind(t.slot(seq).stage, t.slot(seq).queue) == 0 }), next, err
+	if err == nil {
+		seqs, err = t.withKinds(f, seqs)
+	}
+	return seqs, next, err
 }
 
 // searchPages is searchReference for a filter with no reference.

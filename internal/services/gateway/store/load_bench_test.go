@@ -37,26 +37,13 @@ func BenchmarkLoad(b *testing.B) {
 	})
 	b.Run("large-3000", func(b *testing.B) {
 		location := databasetest.NewServer(b, settings...).URL("postgres")
-		replicaOf(b, location).fillIndexes(min(200*b.N, 20_000_000))
+		replicaOf(b, location).fill(min(200*b.N, 20_000_000))
 		playLoad(b, 3_000, time.Hour, location, location)
 	})
 	b.Run("replicated-and-pruned-3000", func(b *testing.B) {
 		_, _, location := databasetest.NewPair(b, settings...)
 		playLoad(b, 3_000, 20*time.Second, location, location)
 	})
-}
-
-// fillIndexes adds rows that belong to no payment. Building the indexes afterwards is much quicker than inserting into them.
-func (f *fixture) fillIndexes(count int) {
-	var drop, create string
-	ok(0, f.db.Writer.QueryRow(`SELECT string_agg('DROP INDEX ' || indexname, ';'), string_agg(indexdef, ';')
-		FROM pg_indexes WHERE indexname LIKE 'gateway_payments_by%'`).Scan(&drop, &create))
-	for _, statement := range []string{drop, fmt.Sprintf(`INSERT INTO gateway_payments
-		SELECT n, hashint8extended(n, 1), n %% 2 * hashint8extended(n, 2), hashint8extended(n, 3), 0, '' FROM generate_series(%d, -1) n`, -count),
-		"SET maintenance_work_mem = '1GB';" + create, "VACUUM ANALYZE", "CHECKPOINT",
-	} {
-		ok(f.db.Writer.Exec(statement))
-	}
 }
 
 // BenchmarkRead reads payments that are in batches of 1,000.
@@ -87,6 +74,11 @@ func playLoad(b *testing.B, rate int, retention time.Duration, locations ...stri
 	var background, calls sync.WaitGroup
 	background.Go(func() { leader.dispatch(leading, Deposits) })
 	background.Go(func() { leader.dispatch(leading, SponsoredBurns) })
+	background.Go(func() {
+		for service.Sleep(leading, 250*time.Millisecond) {
+			ok(0, leader.MergeIndexes(b.Context()))
+		}
+	})
 	var megabytes []int64
 	background.Go(func() {
 		for service.Sleep(leading, 10*time.Second) {

@@ -69,6 +69,7 @@ type Payment struct {
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.
 type Member struct {
 	Seq       int64
+	Account   string
 	Tag, Tail reads.Tag
 	Sender    common.Address
 	Recipient common.Address
@@ -84,7 +85,7 @@ type Member struct {
 func (p *Payment) AsMember() Member {
 	order := p.Request.Order
 	return p.withTerms(Member{
-		Seq: p.Seq, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
+		Seq: p.Seq, Account: p.Account, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
 		Progress: payments.Progress{Status: payments.Sending},
 	})
 }

@@ -44,6 +44,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	t.queuePayments(&withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
 	t.queueSpares(earlier.spares, ids)
+	used := t.queueIndex(records, wholeLog)
 	t.queueRefusals(earlier.refusals, ids)
 	t.queueSpending(day, earlier.allowances)
 	t.queueLosses(earlier.losses)
@@ -74,7 +75,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 			return nil, err
 		}
 	}
-	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
+	return earlier, errors.Join(used.checkSpares(earlier.spares, ids), t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
 }
 
 // addNewcomers makes no query unless a key has a spare and no payment.

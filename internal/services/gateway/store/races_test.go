@@ -138,13 +138,16 @@ func TestNoTransactionReadsTheDeadRowsThatABackupKeeps(t *testing.T) {
 		b := f.seal(Deposits, pageSize)
 		f.record(b, payments.Sent, b.Members)
 		f.is(feed.Renew(t.Context()), nil)
+		f.is(f.MergeIndexes(t.Context()), nil)
 	}
 	f.Close() // Its sessions then report what they have read.
 	f.eventually(func() error {
 		return watcher.QueryRow(t.Context(), "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' HAVING count(*) = 2").Scan(new(int))
 	})
 	var slow []string
-	f.is(watcher.QueryRow(t.Context(), `SELECT array_agg(indexrelname::text) FILTER (WHERE idx_tup_read > 4 * idx_scan) FROM pg_stat_user_indexes
+	// The indexes' logs are folded at 16 rows here, so a reader finds 8 live ones on average.
+	f.is(watcher.QueryRow(t.Context(), `SELECT array_agg(indexrelname::text) FILTER (WHERE idx_tup_read > CASE relname WHEN 'gateway_index_log' THEN 8 ELSE 4 END * idx_scan)
+		 FROM pg_stat_user_indexes
 		WHERE idx_scan >= $1 AND relname <> 'gateway_payments' HAVING count(*) > 5`, rounds).Scan(&slow), nil)
 	f.equal(slow, []string(nil))
 }

@@ -94,7 +94,7 @@ var migrations = [...]migration{
 	debtsMigration,
 	notesMigration,
 	lostOrphansMigration,
-	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, entryChainMigration, spendingMigration, feedsMigration,
+	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, indexMigration, longLivedMigration, spendingMigration, feedsMigration,
 		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, lossesMigration),
 }
 
@@ -205,6 +205,7 @@ func (t *session) migrate() (err error) {
 		t.markLost(t.state.Stale)
 	}
 	t.state.Schema, t.state.Identity = schemaVersion, cmp.Or(t.state.Identity, t.store.identity)
+	t.savePostings()
 	body, _ := json.Marshal(t.state)                   // A state always encodes.
 	t.exec("UPDATE gateway_state SET body = $1", body) // Its version stays, so an old or empty database still shows as one.
 	t.saveEvents()

@@ -25,8 +25,10 @@ type session struct {
 	oldestRunning int64
 
 	state  state
-	pages  map[int64]*page // those that it has read
-	events []eventRow      // those that it has yet to append
+	pages  map[int64]*page       // those that it has read
+	posted [indexCount][]posting // what it has yet to add to the indexes
+	lives  map[int64]life        // of the entries that it has read or written, by their batches
+	events []eventRow            // those that it has yet to append
 	// needsConfirming means that a read shows something that a crash must not take back: an end, or what no ledger shows.
 	needsConfirming bool
 	hasLock         bool
@@ -38,7 +40,7 @@ type session struct {
 
 // on returns a route's part of the same transaction.
 func (t *session) on(s *Store) *session {
-	other := &session{transaction: t.transaction, store: s, pages: map[int64]*page{}, receiptsAtStart: t.receiptsAtStart}
+	other := &session{transaction: t.transaction, store: s, pages: map[int64]*page{}, lives: map[int64]life{}, receiptsAtStart: t.receiptsAtStart}
 	if s.identity != "" {
 		other.confirmed = t.receiptsAtStart[s.number]
 	}
@@ -92,7 +94,7 @@ func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do fu
 	var signed *session
 	arrived := s.arrived.Load()
 	err := s.locked(ctx, func(t *session) error {
-		var arrivals []arrival
+		var arrivals pending
 		t.queueState()
 		t.queuePending(&arrivals)
 		queueReads(t)
@@ -110,6 +112,7 @@ func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do fu
 			return err
 		}
 		t.savePages()
+		t.savePostings()
 		t.saveState()
 		t.saveEvents()
 		t.sign()

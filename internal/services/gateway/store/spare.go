@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -13,12 +12,12 @@ import (
 // A row has the spares of all keys that share its 8 bytes of a hash. It only ever grows, which is how a commit knows that it has won a key.
 //
 // SECURITY: a damaged page can hide a row without an error, and its key would then pay again. A server may have no data_checksums,
-// and those let a page of zeros pass for an empty one. No checksum shows an older version of a page, which a disk that drops a write returns.
+// and those let a page of zeros pass for an empty one. The index of records in turn says which spares must exist.
 var spareMigration = migration{
 	statements: "CREATE TABLE gateway_spare_keys (id BIGINT PRIMARY KEY, body BYTEA NOT NULL)",
 	fill: func(t *session) error {
 		if t.version > 0 {
-			t.state.Unspared = unspared{Steps: 2 + len(otherKeys), Next: math.MaxInt64}
+			t.state.Unspared, t.state.OlderSeq = unspared{Steps: len(olderTables), Next: math.MaxInt64}, t.state.Newest.Seq
 		}
 		return nil
 	},
@@ -136,6 +135,9 @@ func (t *session) spareOf(kind spareKind, id int64, key half) row {
 }
 
 func (t *session) insertSpares(rows []row) {
+	for _, r := range rows {
+		t.postKey(spareKind(r.body[0]), r.integers[0])
+	}
 	t.insert("gateway_spare_keys", rows, "ON CONFLICT DO NOTHING")
 }
 
@@ -166,14 +168,6 @@ func (t *session) checkNew(c *candidate, earlier *precedents) error {
 	return nil
 }
 
-// unspared is how far the keys of schema 12 and before have been copied. It is zero once they all have.
-type unspared struct {
-	// Steps counts down through the otherKeys, the payments and the stubs, which is the order in which a key moves.
-	Steps int
-	// Next is the highest id or Seq that is left in this step.
-	Next int64
-}
-
 // unsparedAmong stands in for the spares of route 0, whose state has been queued, until they have all been copied.
 func (t *session) unsparedAmong(ids []int64) (map[int64]bool, error) {
 	if err := t.parseState(schemaVersion); err != nil || t.state.Unspared.Steps == 0 {
@@ -184,55 +178,4 @@ func (t *session) unsparedAmong(ids []int64) (map[int64]bool, error) {
 		t.queueSet(isUsed, fmt.Sprintf("SELECT %s FROM %s WHERE %[1]s = ANY($1)", from.column, from.name), ids)
 	}
 	return isUsed, t.flush()
-}
-
-// copySpares gives some older keys their second record, in commits that each hold the lock for a few milliseconds.
-func (s *Store) copySpares(ctx context.Context) error {
-	const atOnce, mostCommits = 1_024, 128
-	if left, err := reading(ctx, s, func(t *session) (unspared, error) { return t.state.Unspared, nil }); left.Steps == 0 {
-		return err
-	}
-	var commits int
-	return s.writeWhile(ctx, func(t *session) (bool, error) {
-		left := &t.state.Unspared
-		if left.Steps == 0 {
-			return false, nil
-		}
-		copied, err := t.spareSome(*left, atOnce)
-		if commits++; len(copied) == atOnce {
-			left.Next = copied[atOnce-1] - 1
-		} else if left.Steps, left.Next = left.Steps-1, math.MaxInt64; left.Steps == 0 {
-			*left = unspared{}
-		}
-		return commits < mostCommits, err
-	})
-}
-
-// spareSome returns the ids or Seqs that it has copied, from the highest down.
-func (t *session) spareSome(left unspared, most int) ([]int64, error) {
-	const ofStubs, ofPayments = 1, 2
-	highest := func(from keyTable) ([]int64, error) {
-		return column[int64](t, fmt.Sprintf("SELECT %s FROM %s WHERE %[1]s <= $1 ORDER BY %[1]s DESC LIMIT $2", from.column, from.name), left.Next, most)
-	}
-	switch left.Steps {
-	case ofPayments:
-		stored, err := t.selectPayments("seq <= $1 ORDER BY seq DESC LIMIT $2", left.Next, most)
-		t.insertSpares(mapped(stored, func(p Payment) row { return t.spareOf(ofPayment, short(p.ID[:]), p.ID.secondHalf()) }))
-		return seqsOf(stored), err
-	case ofStubs:
-		ids, err := highest(keyTable{"gateway_keys", "id"})
-		found := stubs{}
-		if t.queueStubs(found, ids); err == nil {
-			err = t.flush()
-		}
-		var rows []row
-		for id, kept := range found {
-			rows = append(rows, t.spareOf(ofPayment, id, kept[0].key))
-		}
-		t.insertSpares(rows)
-		return ids, err
-	}
-	ids, err := highest(otherKeys[left.Steps-ofPayments-1])
-	t.insertSpares(mapped(ids, func(id int64) row { return t.spareOf(ofOtherKey, id, half{}) }))
-	return ids, err
 }

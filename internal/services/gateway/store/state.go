@@ -20,6 +20,9 @@ type state struct {
 
 	Receipts receipts `json:",omitzero"`
 	Unspared unspared `json:",omitzero"`
+	OlderSeq int64    `json:",omitzero"` // the last of schema 12 and before
+	// Logged counts the rows that each index's log has had.
+	Logged [indexCount]int64 `json:",omitzero"`
 
 	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
@@ -45,8 +48,13 @@ type state struct {
 
 	// AccountsAfter is the last event before the first payment of an account that has a name, or nil if there has been none.
 	AccountsAfter *int64 `json:",omitempty"`
-	// LastEntry is the last batch that has had entries, and PrunedEntry the highest whose entries have been deleted.
-	LastEntry, PrunedEntry int64 `json:",omitzero"`
+	// EventRows is the last ordinal of a row of events.
+	EventRows int64 `json:",omitzero"`
+	// PrunedEntry and PrunedCosts are the highest keys that have been deleted from those tables.
+	PrunedEntry int64                      `json:",omitzero"`
+	PrunedCosts [len(protocol.Sides)]int64 `json:",omitzero"`
+	// LongLived counts the rows of entries that isLongLived selects.
+	LongLived int64 `json:",omitzero"`
 
 	Unwitnessed unwitnessed `json:",omitzero"`
 	Unnoted     unnoted     `json:",omitzero"`

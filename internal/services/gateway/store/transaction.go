@@ -39,6 +39,7 @@ const (
 const eventsLock, feedsLock access = 1<<30 + 1, 1<<30 + 2
 
 func routeLock(number int64) access { return access(1 + number) }
+func indexLock(number int64) access { return access(1<<29 + number) }
 
 type scanner interface{ Scan(into ...any) error }
 

@@ -113,14 +113,14 @@ func (f *fixture) downgrade(schema int, fields map[string]any, more func(*sessio
 	f.is(f.catchUp(f.Context()), nil)
 	f.is(f.locked(f.Context(), func(t *session) error {
 		f.is(loadStates(t), nil)
-		t.state.Schema = schema
+		t.state.Schema, t.state.Logged, t.state.EventRows = schema, [indexCount]int64{}, 0
 		old := map[string]json.RawMessage{}
 		f.is(errors.Join(json.Unmarshal(ok(json.Marshal(t.state)), &old), json.Unmarshal(ok(json.Marshal(fields)), &old)), nil)
 		t.exec("UPDATE gateway_state SET body = $1", ok(json.Marshal(old)))
 		t.exec("ALTER TABLE gateway_state DROP COLUMN arrivals")
 		t.exec("ALTER TABLE gateway_events DROP COLUMN previous")
 		t.exec("ALTER TABLE gateway_events DROP COLUMN accounts")
-		t.exec("ALTER TABLE gateway_entries DROP COLUMN previous")
+		t.exec("ALTER TABLE gateway_events DROP COLUMN ordinal")
 		more(t)
 		return nil
 	}), nil)

@@ -102,21 +102,6 @@ func (db *DB) CheckWhole(ctx context.Context) error {
 	return err
 }
 
-// entryChainMigration gives each row of entries the number of the one that was written before it. That is 0 in older rows.
-var entryChainMigration = migration{statements: "ALTER TABLE gateway_entries ADD COLUMN previous BIGINT NOT NULL DEFAULT 0"}
-
-// checkEntries fails if a row is missing among those that were sealed in some span of time, or just after it.
-func (t *session) checkEntries(from, to int64) error {
-	const isMissing = " > $3 AND NOT EXISTS (SELECT 1 FROM gateway_entries p WHERE p.number = "
-	missing, err := column[int64](t, `SELECT previous FROM gateway_entries e WHERE sealed >= $1
-		AND sealed <= coalesce((SELECT min(sealed) FROM gateway_entries WHERE sealed > $2), $2) AND previous`+isMissing+`e.previous)
-		UNION ALL SELECT 0 WHERE CAST($4 AS BIGINT)`+isMissing+"$4) LIMIT 1", from, to, t.state.PrunedEntry, t.state.LastEntry)
-	if len(missing) > 0 {
-		return fmt.Errorf("%w: some entries of statements are missing", errCorrupt)
-	}
-	return err
-}
-
 // checkDeferrals fails if a deferred payment has no verdict, and so would never be due.
 func (t *session) checkDeferrals() error {
 	for queue, sum := range t.state.Queues {

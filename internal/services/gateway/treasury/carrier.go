@@ -204,7 +204,7 @@ func (c *carrier) nextNumber(queue store.Queue, kind seriesFor) transfer.Numbere
 
 // memberOf leaves the Ref zero if the payment has no ledger reference.
 func (c *carrier) memberOf(p *store.Payment, amount protocol.Amount) store.Member {
-	m := store.Member{Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: amount, LastChain: p.LastChain}
+	m := store.Member{Seq: p.Seq, Account: p.Account, Tag: p.ID.Tag(), Tail: p.LoggedTail(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: amount, LastChain: p.LastChain}
 	if p.Request.LedgerReference != "" {
 		m.Ref = client.Text(p.Request.LedgerReference).Ref()
 	}
