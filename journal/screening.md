@@ -20,7 +20,6 @@ The payments of a failed request are retried in lists a quarter as long, four li
 | Quarters | Chosen. That payment needs five |
 | Store every `allow` | It would add a commit to every payment's way. Only a decision that ends a wait is stored |
 
-## What it gives up
+## Payments that hang
 
-Good payments among hundreds that all hang the hook now wait for the search, which makes four requests in 5 s. Four among 600 can take over 20 minutes, where they took 20 s, so [queue-2](bugs/queue-2.md) is open again. Payments outside the failed lists do not wait.
-Its test is an expected failure. One new test has the hook hold the slow ones, and another has one payment that hangs among 600.
+With lists alone, four good payments among 600 that hang took over 20 minutes, where 47ddc915 took 20 s. [queue-2](bugs/queue-2.md) brought that search back in one loop, which widens only while the hook shows that it has room.

@@ -10,5 +10,4 @@ They show `screening_unavailable`, and it heals by itself. [mend-4](mend-4.md) e
 
 **Tried.** A slower pace until a payment is allowed. At 16 to 50 requests a second, a later payment still waits up to 35 to 60 s. With at most two starts at a time it waits 4 s, but queue-2's good payments then take from 46 s to over 200 s.
 
-**Fix.** The gateway no longer searches for good payments among hundreds that hang, since a hook can now hold a slow payment and post its decision. It retries at most four lists of a queue at a time.
-[screening.md](../screening.md) has what that gives up.
+**Fix.** The gateway retries four lists of a queue at a time, or 16 lone payments, unless the hook has shown that it has room. [queue-2](queue-2.md) has that rule, and [screening.md](../screening.md) the lists.

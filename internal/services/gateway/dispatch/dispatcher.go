@@ -44,6 +44,7 @@ type Dispatcher struct {
 	options   Options
 	tracker   *following.Tracker
 	metrics   metrics
+	hook      *watchedHook
 	isLeader  atomic.Bool
 	gaveWayAt atomic.Pointer[time.Time]
 	startedAt time.Time
@@ -52,7 +53,11 @@ type Dispatcher struct {
 
 // New returns a Dispatcher that does nothing until it is Run.
 func New(options Options) *Dispatcher {
-	return &Dispatcher{options: options, startedAt: time.Now(), tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
+	hook := &watchedHook{screener: options.Screen}
+	if options.Screen != nil {
+		options.Screen = hook.ask
+	}
+	return &Dispatcher{options: options, hook: hook, startedAt: time.Now(), tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
 }
 
 // IsLeader reports whether this replica believes that it has the lease.

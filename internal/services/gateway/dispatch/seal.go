@@ -35,12 +35,7 @@ var (
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	var sealers []*sealer
 	for _, queue := range carrier.Queues() {
-		allowed, alone := approvals{}, &suspects{leader: l, waiting: map[int64]store.Payment{}, failedIn: map[int64]int{}}
-		if l.options.Screen != nil {
-			l.tasks.Go(func() {
-				repeat(ctx, l.options.Log.With("task", "screen", "queue", queue.String()), retryEvery, alone.retry)
-			})
-		}
+		allowed, alone := approvals{}, l.watchSuspects(ctx, queue)
 		fresh, deferred := l.newSealer(queue, allowed, alone), l.newSealer(queue, allowed, alone)
 		deferred.fresh, sealers = fresh, append(sealers, fresh, deferred)
 	}

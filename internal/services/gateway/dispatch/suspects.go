@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -17,22 +18,38 @@ import (
 )
 
 const (
-	// retriesAtOnce is so few that a hook which comes back from a fault has room for new payments.
-	retriesAtOnce = 4
-	retryEvery    = 250 * time.Millisecond
+	// listsAtOnce and leastAlone are so few that a small hook which comes back from a fault has room for new payments.
+	listsAtOnce, leastAlone = 4, 16
+	// mostAlone makes about 200 requests a second.
+	mostAlone  = 256
+	retryEvery = 250 * time.Millisecond
 	// mostInHand bounds the suspects that wait in memory. The others are offered again when they are due.
 	mostInHand = 4_000
 )
 
 // suspects asks the hook again about the payments of a queue whose request failed, beside the rounds, and stores its decisions.
 // Each is retried in a list a quarter as long as the one that failed, so a payment that breaks the hook ends up alone.
+// While requests hang, it does not wait for their timeouts, and asks about the other suspects one by one.
 type suspects struct {
 	*leader
 	mu       sync.Mutex
 	waiting  map[int64]store.Payment // by Seq
 	failedIn map[int64]int           // the length of each one's last list, by Seq
-	// answered counts the rounds since the last that failed. Each doubles the lists again.
+	// answered counts the retries since the last failure. Each doubles the lists again.
 	answered int
+	// decided and failure are what requests have brought since the last call of save.
+	decided []store.Report
+	failure error
+}
+
+// watchSuspects works until the term ends.
+func (l *leader) watchSuspects(term context.Context, queue store.Queue) *suspects {
+	s := &suspects{leader: l, waiting: map[int64]store.Payment{}, failedIn: map[int64]int{}}
+	if log := l.options.Log.With("task", "screen", "queue", queue.String()); l.options.Screen != nil {
+		l.tasks.Go(func() { repeat(term, log, retryEvery, func(context.Context) error { s.retry(term); return nil }) })
+		l.tasks.Go(func() { repeat(term, log, retryEvery, s.save) })
+	}
+	return s
 }
 
 // offer has the hook asked about some payments, and returns the reports that keep them out of the others' way meanwhile.
@@ -65,8 +82,8 @@ func (s *suspects) blame(failed [][]store.Payment) (inCompany []store.Payment) {
 	return inCompany
 }
 
-// take returns the next lists. Payments that failed in short ones go first, since they are nearest to an answer, and those that failed alone last.
-func (s *suspects) take() (lists [][]store.Payment) {
+// takeLists puts the payments that failed in short lists first, since they are nearest to an answer, and those that failed alone last.
+func (s *suspects) takeLists() (lists [][]store.Payment) {
 	const mostDoublings = 12
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,38 +94,105 @@ func (s *suspects) take() (lists [][]store.Payment) {
 		return math.MaxInt
 	}
 	rest := slices.SortedFunc(maps.Values(s.waiting), func(a, b store.Payment) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Seq, a.Seq)) })
-	for len(rest) > 0 && len(lists) < retriesAtOnce {
-		length := (cmp.Or(s.failedIn[rest[0].Seq], mostInHand) + retriesAtOnce - 1) / retriesAtOnce << min(s.answered, mostDoublings)
+	for len(rest) > 0 && len(lists) < listsAtOnce {
+		length := (cmp.Or(s.failedIn[rest[0].Seq], mostInHand) + listsAtOnce - 1) / listsAtOnce << min(s.answered, mostDoublings)
 		list := splitBySize(s.options.Client.Route.Name, rest[:min(length, len(rest))])[0]
 		for i := range list {
 			delete(s.waiting, list[i].Seq)
 		}
 		lists, rest = append(lists, list), rest[len(list):]
 	}
+	s.answered += min(len(lists), 1)
 	return lists
 }
 
-// retry makes one round of requests.
-func (s *suspects) retry(ctx context.Context) error {
-	lists := s.take()
-	if len(lists) == 0 {
-		return nil
+// takeAlone returns the oldest suspects that have not had a request to themselves, each in a list of its own.
+func (s *suspects) takeAlone(most int) (lists [][]store.Payment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seq := range slices.Sorted(maps.Keys(s.waiting)) {
+		if s.failedIn[seq] != 1 && len(lists) < most {
+			lists, s.failedIn[seq] = append(lists, []store.Payment{s.waiting[seq]}), 1
+			delete(s.waiting, seq)
+		}
 	}
-	got := s.options.Screen.round(ctx, s.options.Client.Route.Name, lists)
+	return lists
+}
+
+func (s *suspects) hasUntried() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.waiting)), func(seq int64) bool { return s.failedIn[seq] != 1 })
+}
+
+// retry asks about some lists, and then about lone payments for as long as each wave of requests hangs. A wave is wider than the last only
+// if the hook had room both before and after that one. Its requests then hung on their own account, and not in a fault or in a queue.
+func (s *suspects) retry(ctx context.Context) {
+	last := s.launch(ctx, s.takeLists())
+	for width, hadRoom := leastAlone, false; !last.endsWithin(s.hook.patience()) && s.hasUntried(); {
+		hasRoom, isKnown := s.hook.hasRoom(ctx)
+		if isKnown && !hasRoom || last.open.Load() == 0 {
+			break
+		} else if hadRoom && hasRoom {
+			width = min(4*width, mostAlone)
+		}
+		last, hadRoom = s.launch(ctx, s.takeAlone(width)), hasRoom
+	}
+	<-last.done
+}
+
+// wave is some requests that began together.
+type wave struct {
+	open atomic.Int64
+	done chan struct{}
+}
+
+func (w *wave) endsWithin(wait time.Duration) bool {
+	select {
+	case <-w.done:
+		return true
+	case <-time.After(wait):
+		return false
+	}
+}
+
+func (s *suspects) launch(ctx context.Context, lists [][]store.Payment) *wave {
+	w := &wave{done: make(chan struct{})}
+	if w.open.Store(int64(len(lists))); len(lists) == 0 {
+		close(w.done)
+	}
+	for i := range lists {
+		s.tasks.Go(func() {
+			if s.takeIn(s.options.Screen.round(ctx, s.options.Client.Route.Name, lists[i:i+1])); w.open.Add(-1) == 0 {
+				close(w.done)
+			}
+		})
+	}
+	return w
+}
+
+func (s *suspects) takeIn(got round) {
 	s.offer(s.blame(got.failed))
 	decided := append(got.others, store.Reports(got.allowed, payment.Screened{Decision: payments.Decision{Action: payments.Allow}, Now: time.Now()})...)
-
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, r := range decided {
 		delete(s.waiting, r.Seq)
 		delete(s.failedIn, r.Seq)
 	}
-	if s.answered++; got.err != nil {
-		s.answered = 0
+	if s.decided = append(s.decided, decided...); got.err != nil {
+		s.answered, s.failure = 0, got.err
 		s.metrics.screeningFailures.Inc()
 	}
+}
+
+// save stores the decisions in one commit. If that fails, their payments are offered again when they are due.
+func (s *suspects) save(ctx context.Context) error {
+	s.mu.Lock()
+	decided, failure := s.decided, s.failure
+	s.decided, s.failure = nil, nil
 	s.mu.Unlock()
-	return errors.Join(got.err, s.report(ctx, decided))
+	return errors.Join(failure, s.report(ctx, decided))
 }
 
 // report stores what has happened to some queued payments.

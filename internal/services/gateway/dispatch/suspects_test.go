@@ -13,7 +13,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 func TestHundredsOfPaymentsOnWhichTheHookTimesOutHoldUpNoDeferredOne(t *testing.T) {
@@ -200,29 +199,59 @@ func TestAPaymentAmidThoseThatHangGetsItsAnswerFromAHookThatRefusesSentOnes(t *t
 }
 
 func TestAHookThatComesBackAmidLoneRequestsIsNotSwamped(t *testing.T) {
-	inWorld(t, func(w *world) {
-		must.NoError(w, w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
-	})
+	for _, timeouts := range []time.Duration{6800 * time.Millisecond, 12 * time.Second} {
+		t.Run(timeouts.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) { must.NoError(w, w.payAfter(fault{workers: 2, timeouts: timeouts, hidesQueue: true})) })
+		})
+	}
+}
+
+// hangingOnOdd gives every other payment the action in its reference.
+func hangingOnOdd(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+	if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
+		service.Sleep(ctx, 5*time.Second)
+		return nil, context.DeadlineExceeded
+	}
+	return screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })(ctx, candidates)
 }
 
 func TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
-			if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
-				service.Sleep(ctx, 5*time.Second)
-				return nil, context.DeadlineExceeded
-			}
-			return screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })(ctx, candidates)
-		}
+		w.screen = hangingOnOdd
 		requests := slices.Repeat([]payments.Request{instant("odd")}, 600)
 		requests[1], requests[300], requests[301], requests[302] = instant("allow"), instant("allow"), instant("deny"), instant("hold")
 		ids := w.accept(requests...)
 		w.start("a")
 		time.Sleep(20 * time.Second)
-		var found error
-		if slices.ContainsFunc([]int{1, 300}, func(i int) bool { return must.Get(w.db.Get(w.Context(), ids[i])).Status != payments.Succeeded }) {
-			found = errors.New("a good payment waits among those that hang")
-		}
-		knownbug.Expect(w, "queue-2", "waits among", found)
+		w.await(0, payments.Succeeded, "", ids[1], ids[300])
+		w.await(0, payments.Failed, "screening_denied", ids[301])
+		w.await(0, payments.Queued, "screening_hold", ids[302])
 	})
+}
+
+func TestGoodPaymentsAreFoundWhereverTheyAreAmongThoseThatHang(t *testing.T) {
+	for name, isGood := range map[string]func(int) bool{
+		"the middle one": func(i int) bool { return i == 333 },
+		"one in ten":     func(i int) bool { return i%10 == 9 },
+		"two in three":   func(i int) bool { return i%3 != 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.startWith(func() dispatch.Screener { return hangingOnOdd })
+				requests := slices.Repeat([]payments.Request{instant("odd")}, 600)
+				for i := range requests {
+					if isGood(i) {
+						requests[i] = instant("allow")
+					}
+				}
+				ids := w.accept(requests...)
+				time.Sleep(20 * time.Second)
+				for i, id := range ids {
+					if isGood(i) {
+						w.await(0, payments.Succeeded, "", id)
+					}
+				}
+			})
+		})
+	}
 }
