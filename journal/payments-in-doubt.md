@@ -50,6 +50,6 @@ Without a reorg the check costs one small commit every two seconds, and reads th
 
 ## What it does not cover
 
-An end that is older than the retention has been pruned, so the list can only give the time before which it cannot tell. A failure is compared only if its block is on record ([doubt-4](bugs/doubt-4.md), [gatewaysim-6](bugs/gatewaysim-6.md)).
+An end that is older than the retention has been pruned, so the list can only give the time before which it cannot tell. [doubt-4](bugs/doubt-4.md) says how a failure is compared that has no block on record.
 An order that is delivered only after it has failed on the new branch is not listed ([gatewaysim-9](bugs/gatewaysim-9.md)).
 An upgrade compares the ends of the last 100,000 commits, and takes earlier ones to stand.

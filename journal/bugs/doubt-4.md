@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/treasury -run TestAFailedOrderThatADeepReorgLetsBePaidIsListed
+Test: go test ./internal/services/gateway/treasury -run 'TestAFailedOrderThatADeepReorgLetsBePaidIsListed|FailedBeforeALossIsListed'
 
 # A failed order that a deep reorg let be paid was in no list
 
@@ -16,4 +16,18 @@ Asking the ledger whether it was paid misses an order that is submitted after th
 
 **Test.** It was an expected failure before the fix. It now covers an order that is paid and one that expires.
 
-**What stays.** An order that 47ddc915 gave up, or whose end a recovery brought back from its note, has no block on record. If a reorg as deep as a lane waits reaches back to before that upgrade or loss, it is not listed. The runbook says to look those up.
+## Ends with no block on record
+
+An end that 47ddc915 stored, or that a recovery brought back from its note, has no block. No list had it after such a reorg.
+
+- **An order is asked about.** Whenever the check reads such an end, it asks the ledger whether this very order was paid, or still can be. If not, the next checkpoint vouches for it like any other. That also finds a reorg from before the upgrade or the loss.
+- **The treasury's payment has a bound.** Only a batch from before the recovery's cut, or before the upgrade's first checkpoint, can revive it. When a reorg drops that block, every such payment that the database then has is in doubt.
+  The gateway has no reference for it, so the list says that it cannot tell, and has some that were never in a batch. A recovery now ends with a checkpoint, so that there is one to drop.
+  If the reorg comes before a recovery, the recovery finds the payment by its tag.
+
+A bound alone was the first idea for orders too. It misses a reorg that comes between the failure and the recovery, and it would list every order that had expired long before.
+
+`TestAnOrderThatFailedBeforeALoss…` and `TestAPaymentThatFailedBeforeALoss…` fail without the fix. `TestOnlyAReorgPastTheUpgrade…` in `store` has the upgrade's bound.
+
+**What an upgrade cannot mend.** Suppose that such a reorg revives a failed payment of the treasury while 47ddc915 still runs. That release's answer is then wrong before the upgrade, and its database has neither the block nor any sign of the reorg.
+Every hash in it can still be on the ledger, so to this release it looks like any other database. The runbook says to look those payments up. An order whose reference was used before the nodes' oldest logs counts as unpaid.

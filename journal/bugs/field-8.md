@@ -19,4 +19,4 @@ Test: go test ./internal/services/gateway/store -count 1 -run 'WhateverTheClockH
 
 **Test.** Each of the three fails without its fix. The original case passes.
 
-**Limit.** A payment that is accepted while the clock is wrong keeps that date, and counts against that day's limit. So a day on which the clock jumps can pay two days' limits.
+**The rest** is [clock-1](clock-1.md), for a payment that comes while the clock is wrong.

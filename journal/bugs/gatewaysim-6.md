@@ -13,4 +13,4 @@ and a queued payment did not record that it was ever in a batch.
 a new table of schema 13. A later failure or cancellation takes that block as its `AsOf`, so the check of ends treats it as it does an order's. The list looks the payment up under each reference that it has had.
 The simulation's `isUnlisted` now covers the treasury. Without the fix, the test's list is empty.
 
-**Bounds.** A payment that a recovery or the release 47ddc915 gave back has no such row, as with the orders of doubt-4, and the runbook says what to look up then. One that was sent again is [gatewaysim-8](gatewaysim-8.md).
+**Bounds.** A payment that a recovery or the release 47ddc915 gave back has no such row, and doubt-4 gives it a bound. One that was sent again is [gatewaysim-8](gatewaysim-8.md).

@@ -34,3 +34,15 @@ So the gap is a copy whose *every* lost key is under about 25 s old: 13 s until 
 **2. New keys on Cedar, after a loss, while Brindle stays down.** Cedar must then tell Brindle's lost keys from new ones, so some bytes of each key must be on a ledger that it can read.
 Eight bytes cost 320 gas on the home ledger, where a whole release costs 484, and at 1,300 a second they would add 5,000,000 gas to blocks that are at their target. The last seconds would still be missing.
 Lost data is beyond the fault model, so the gateway stops new keys and names the route. `recover --keys-keep-routes` takes the operator's word in place of Brindle's.
+
+## A second reading
+
+This was done by reading the proofs and the code, and no new case was run.
+
+**The first proof holds for some window, and not for its width.** A link on every other *destination* would cut 25 s to two or three, at the cost in the table. Closing it needs a payment on one route to wait for another's ledger, which the routes' independence forbids.
+The window is up to two minutes while the treasury cannot send on the home ledger, since that is when the route stops taking keys.
+
+**The second is a limit.** It is a true pause that names its cause, so it needs no proof.
+
+**One part can be fixed, and should be.** A destination is believed until the replica has caught up with it, which is for as long as that ledger is down or lags. One that then shows a made-up link stops new keys on every route until an operator acts.
+A real link was signed by the treasury, so its transaction proves it. Believe a destination only with that proof.

@@ -15,4 +15,4 @@ A stranger's public order stores nothing, since anybody can submit a signed orde
 
 **Test.** They fail without the fix.
 
-**Cost.** Refusals must outlive the database: see [open-5b](open-5b.md), and [open-5c](open-5c.md) for what does not. A caller needs a new key after a refusal. Each refused key keeps about 250 bytes on PostgreSQL.
+**Cost.** Refusals must outlive the database: see [open-5b](open-5b.md), and [open-5c](open-5c.md). A caller needs a new key after a refusal. Each refused key keeps about 250 bytes on PostgreSQL.

@@ -1,20 +1,21 @@
-Status: open
-Test: go test ./internal/services/gateway/recovery -run TestARefusalOfTheLastMoments
+Status: fixed
+Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/intake -run 'TestARefusalOfTheLastMoments|TestARefusalIsGivenOnly'
 
-# A refusal that no block has logged yet is lost with the database
+# A refusal that no block had logged yet was lost with the database
 
-**What it takes.** The database loses commits that it had confirmed, which a synchronous standby prevents. A key was refused in the last two or three seconds before that, or the last two minutes if the treasury could not send.
-Its caller pays under a new key, and the refused request comes again, against the runbook or from a proxy. Both are paid, unless they share a `ledger_reference` or an order.
+**What it took.** The database loses commits that it had confirmed. A key was refused in the last two or three seconds before that, or the last two minutes if the treasury could not send.
+Its caller pays under a new key, and the refused request comes again from a proxy. Both were paid. [open-5b](open-5b.md) had cut the window to those seconds, and a second reading found that the rest could be fixed.
 
-**Attempt.** [open-5b](open-5b.md) cut the window from the whole age of the backup to those seconds. Two designs for the rest were worked through, and not built:
+**Fix.** A caller is told only once the refusal's note is as deep as a transfer of its amount waits, as for a failure. The key is refused from the first commit, and until then it gets 503 `refusal_pending`, which names the cause and promises nothing.
 
-| Design | Why not |
+| The objection was | The answer |
 | --- | --- |
-| Answer only once the note is final, as for a failure | That takes 3 to 12 blocks, and a client gives an attempt 5 s. One refused row would hold up its whole batch. A first refusal would often arrive as a `repeat`, on which a payroll takes its next key, without end |
-| Take such a request, and fail it | It is right, but every caller would learn of a limit from a later status, and the queue would hold what no limit had let in |
+| It takes 3 to 12 blocks, and a client gives an attempt 5 s | A request for one payment waits for up to 4 s, and is then repeated like any other 503 |
+| One refused row would hold up its whole batch | A batch does not wait. Its other rows are acknowledged at once, and both clients ask about the pending rows after their last part |
+| A first refusal would arrive as a `repeat`, on which a payroll takes its next key, without end | The row records whether a caller has been told. The first answer is never a `repeat` |
 
-**Way out.** Replicate synchronously. After a loss, do not send refused requests again.
+**Not chosen.** Taking such a request and failing it is also right, but every caller would learn of a limit from a later status. Skipping the wait under a synchronous standby would leave the hole open for a restored backup.
 
-**Second reading.** The test shows the bug. The attempt is real, since it shrank the window, and that held under reorgs. The reasons against the two designs are costs, and neither was measured. The first design's last objection would go if a refusal said which request it first answered. So this can be fixed, and should be. A gateway on SQLite has no standby, so only the second way out is open to it.
+**Test.** The first was an expected failure, in which a cut-off gateway refused at once. It now demands that such a gateway refuses nothing, accepts nothing under that key, and that the first refusal which it gives outlives the database.
 
-**With arrivals.** [The new way in](../gateway-way-in.md) does not change this. A refusal is still answered once the database has it, and its note still follows.
+**Cost.** A refusal that is stored takes some blocks of Brindle, and none is given while that ledger is down. Malformed requests, conflicts and full queues are answered at once, as before.

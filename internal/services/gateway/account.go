@@ -17,12 +17,12 @@ type account struct {
 	bridge  *sending.Client
 	address common.Address
 	balance atomic.Pointer[client.Balance]
-	// sawBlock is told the time of the newer of the two blocks, before their balances are kept.
-	sawBlock func(time.Time)
+	// sawBlocks is told the times of the two blocks, before their balances are kept.
+	sawBlocks func(ashgrove, brindle time.Time)
 }
 
 func (w *Worker) newAccount(role string, key client.Key) *account {
-	a := &account{bridge: w.Bridge, address: key.Address(), sawBlock: func(time.Time) {}}
+	a := &account{bridge: w.Bridge, address: key.Address(), sawBlocks: func(_, _ time.Time) {}}
 	a.export(w.Metrics, role)
 	return a
 }
@@ -30,7 +30,7 @@ func (w *Worker) newAccount(role string, key client.Key) *account {
 func (a *account) refresh(ctx context.Context) error {
 	balance, err := a.bridge.Balance(ctx, a.address)
 	if err == nil {
-		a.sawBlock(time.Unix(max(balance.AsOf.AshgroveTime.Unix(), balance.AsOf.BrindleTime.Unix()), 0))
+		a.sawBlocks(balance.AsOf.AshgroveTime, balance.AsOf.BrindleTime)
 		a.balance.Store(&balance)
 	}
 	return err

@@ -75,7 +75,10 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 	})
 
 	own := w.newAccount("treasury", w.Key)
-	own.sawBlock = db.SetLedgerTime
+	own.sawBlocks = func(ashgrove, brindle time.Time) {
+		db.SetLedgerTime(slices.MaxFunc([]time.Time{ashgrove, brindle}, time.Time.Compare))
+		db.ConfirmClock(ashgrove, brindle)
+	}
 	route := &intake.Route{
 		Route: w.Route, Store: db, Books: books, Treasury: own.address, Sponsor: w.SponsorKey.Address(), Float: w.Float,
 		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -28,7 +31,7 @@ var errNewer = errors.New("they are for the next check")
 
 // Recheck puts each payment in doubt whose end the ledgers no longer show, however long ago it ended. Without a reorg that is deeper than
 // a lane waits, it only compares the hashes of some blocks. It keeps its progress if it is interrupted, and any program may call it.
-func Recheck(ctx context.Context, tracker *following.Tracker, db *store.Store) error {
+func Recheck(ctx context.Context, nodes *sending.Client, tracker *following.Tracker, db *store.Store) error {
 	branches, err := tracker.Branches(ctx)
 	if err != nil {
 		return err
@@ -39,6 +42,9 @@ func Recheck(ctx context.Context, tracker *following.Tracker, db *store.Store) e
 		page, err = db.EndsAfter(ctx, checked.Event)
 		for i := 0; i < len(page) && err == nil; i++ {
 			if err = recheckEnds(ctx, tracker, &branches, db, page[i]); err == nil {
+				err = recheckBlockless(ctx, nodes, &branches, db, page[i])
+			}
+			if err == nil {
 				checked.Event = page[i].Event
 			}
 		}
@@ -162,6 +168,36 @@ func recheckEnds(ctx context.Context, tracker *following.Tracker, branches *foll
 	return db.Record(ctx, ends.Batch, erased)
 }
 
+// recheckBlockless is recheckEnds for failures that have no block on record. It asks the ledger about each order, so a checkpoint vouches for those too.
+func recheckBlockless(ctx context.Context, nodes *sending.Client, branches *following.Branches, db *store.Store, ends store.Ends) error {
+	const lookUpsAtOnce = 16
+	var looks errgroup.Group
+	looks.SetLimit(lookUpsAtOnce)
+	mayBePaid := make([]bool, len(ends.Orders))
+	for i := range ends.Orders {
+		looks.Go(func() (err error) {
+			p := &ends.Orders[i]
+			mayBePaid[i], err = nodes.MayPay(ctx, *p.Request.Order, branches.Final[p.Queue.Source()].Time)
+			return err
+		})
+	}
+	if err := looks.Wait(); errors.Is(err, reading.ErrCannotTell) {
+		return errNewer
+	} else if err != nil {
+		return err
+	}
+	revived := ends.Revived
+	for i := range ends.Orders {
+		if mayBePaid[i] {
+			revived = append(revived, ends.Orders[i].Seq)
+		}
+	}
+	if len(revived) == 0 {
+		return nil
+	}
+	return db.Record(ctx, store.NoBatch, store.Reports(revived, payment.Doubted{Why: payment.Revived}))
+}
+
 // Look returns what the ledgers now show of each of a batch's members. One that is in no block is Sending.
 func Look(ctx context.Context, tracker *following.Tracker, batch store.Batch) ([]payments.Progress, error) {
 	batch.After = 0 // A deep reorg can move a batch to before the block at which it was planned.
@@ -172,7 +208,7 @@ func Look(ctx context.Context, tracker *following.Tracker, batch store.Batch) ([
 }
 
 func (l *leader) recheck(ctx context.Context) error {
-	failure := Recheck(ctx, l.tracker, l.options.Store)
+	failure := Recheck(ctx, l.options.Client, l.tracker, l.options.Store)
 	for _, side := range protocol.Sides {
 		failure = errors.Join(failure, DoubtLateOrphans(ctx, l.options.Client, l.tracker, l.options.Store, side))
 	}

@@ -2,6 +2,7 @@ package gatewaytest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -107,6 +108,15 @@ func (p *Payer) Accept(submissions ...store.Submission) {
 	p.t.Helper()
 	for _, answer := range must.Get(p.Store.Accept(p.t.Context(), submissions)) {
 		must.NoError(p.t, answer.Err)
+	}
+}
+
+// AnswerTo repeats a request while its refusal is pending, and returns its error.
+func (p *Payer) AnswerTo(one store.Submission) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if err := must.Get(p.Store.Accept(p.t.Context(), []store.Submission{one}))[0].Err; !errors.Is(err, store.ErrRefusalPending) || time.Now().After(deadline) {
+			return err
+		}
 	}
 }
 

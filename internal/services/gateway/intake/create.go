@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -36,11 +37,23 @@ func (s *Server) create(ctx context.Context, input *createInput) (payments.Payme
 	if refused != nil {
 		return payments.Payment{}, refused
 	}
-	accepted, err := submission.route.Store.Accept(ctx, []store.Submission{submission.Submission})
-	if err != nil {
-		return payments.Payment{}, err
+	return submission.acceptAlone(ctx)
+}
+
+// acceptAlone waits for a refusal to be final, as long as the request has time. A batch does not, since its other payments would wait too.
+func (p prepared) acceptAlone(ctx context.Context) (payments.Payment, error) {
+	const lookEvery = 250 * time.Millisecond
+	for pending := error(nil); ; {
+		accepted, err := p.route.Store.Accept(ctx, []store.Submission{p.Submission})
+		if err != nil && ctx.Err() != nil {
+			return payments.Payment{}, cmp.Or(pending, err)
+		} else if err != nil {
+			return payments.Payment{}, err
+		}
+		if pending = accepted[0].Err; !errors.Is(pending, store.ErrRefusalPending) || !service.Sleep(ctx, lookEvery) {
+			return accepted[0].Payment, pending
+		}
 	}
-	return accepted[0].Payment, accepted[0].Err
 }
 
 func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Results, error) {

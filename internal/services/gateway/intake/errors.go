@@ -36,6 +36,7 @@ var statuses = map[payments.Code]int{
 	payments.TooLarge:            http.StatusRequestEntityTooLarge,
 	payments.QueueFull:           http.StatusTooManyRequests,
 	payments.Unavailable:         http.StatusServiceUnavailable,
+	payments.RefusalPending:      http.StatusServiceUnavailable,
 	payments.NeedsRecovery:       http.StatusServiceUnavailable,
 }
 
@@ -73,7 +74,7 @@ func (s *Server) explain(err error) *refusal {
 	}
 	if first, is := errors.AsType[*store.RefusedError](err); is {
 		again := refuse(first.Code, first.Field, "%v", first)
-		again.Repeat = true
+		again.Repeat = first.IsRepeat
 		return again
 	}
 	for known, code := range map[error]payments.Code{
@@ -81,7 +82,8 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrDecided: payments.AlreadyDecided, store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable, store.ErrLossUnread: payments.Unavailable,
-		store.ErrUnknown: payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
+		store.ErrRefusalPending: payments.RefusalPending,
+		store.ErrUnknown:        payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -28,6 +28,8 @@ type Doubt struct {
 	Repeats []payments.Progress
 	// MayRun means that a transaction which the gateway has signed can still make it, or that it is an order which was given up and has not expired.
 	MayRun bool
+	// IsUntraced means that the gateway has no reference under which to look for it, so Shown says nothing.
+	IsUntraced bool
 	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
 	Like   []following.Orphan
 	Unread error
@@ -36,6 +38,9 @@ type Doubt struct {
 // Evidence puts what the ledgers show in words.
 func (d *Doubt) Evidence() string {
 	text := "in no block"
+	if d.IsUntraced {
+		text = "cannot tell, since the gateway has no record of its batches: look for it among the treasury's transfers to its recipient"
+	}
 	if d.Shown.Status != payments.Sending {
 		text = strings.TrimSpace(fmt.Sprintf("%s %s", d.Shown.Status, d.Shown.Reason.Code)) + ", from transaction " + d.Shown.Source.Hash.Hex()
 		if d.Shown.Destination != (payments.Tx{}) {
@@ -130,7 +135,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 	for side := range of {
 		of[side].finalTime = branches.Final[side].Time
 	}
-	if err := dispatch.Recheck(ctx, tracker, c.Store); err != nil {
+	if err := dispatch.Recheck(ctx, c.Client, tracker, c.Store); err != nil {
 		return fmt.Errorf("compare the payments' ends with the ledgers: %w", err)
 	}
 	for _, side := range protocol.Sides {
@@ -203,6 +208,7 @@ func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress,
 		if found := shown[seq]; len(found) > 0 {
 			d.Shown, d.Repeats = found[0], found[1:]
 		}
+		d.IsUntraced = one.Number == store.NoBatch && one.Members[i].Ref == common.Hash{} && len(one.Returns[seq]) == 0
 		if one.ValidBefore != nil {
 			d.MayRun = e.finalTime < one.ValidBefore[i]
 		} else if returns := one.Returns[seq]; len(returns) > 0 {
@@ -215,4 +221,13 @@ func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress,
 		}
 	}
 	return doubts
+}
+
+// checkEnds leaves a checkpoint after the cuts, by which a reorg that drops them is noticed.
+func (c Config) checkEnds(ctx context.Context) error {
+	tracker := c.Client.NewTracker()
+	if err := errors.Join(tracker.Advance(ctx, protocol.Ashgrove), tracker.Advance(ctx, protocol.Brindle)); err != nil {
+		return err
+	}
+	return dispatch.Recheck(ctx, c.Client, tracker, c.Store)
 }

@@ -73,7 +73,7 @@ func TestTheNotesOfABatchThatARecoveryShutsOutAreLoggedLater(t *testing.T) {
 		p.Accept(held[0])
 		p.Await(payments.Cancelled, "", held[0])
 		held[1].Key = "a copy"
-		if err := must.Get(p.Store.Accept(w.Context(), held[1:]))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+		if err := p.AnswerTo(held[1]); !errors.Is(err, payments.ReferenceInUse) {
 			w.Errorf("a copy of the order gets %v", err)
 		}
 	})

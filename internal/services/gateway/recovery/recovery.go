@@ -144,6 +144,9 @@ func (r *route) end(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.checkEnds(ctx); err != nil {
+		return err
+	}
 	if err := r.Store.CloseLimits(ctx, !r.OpenLimits); err != nil {
 		return err
 	}

@@ -5,18 +5,35 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
-func (w world) refuse(p *gatewaytest.Payer, name string) {
+// refusalsOf sends some requests that pass a limit, and returns how many are refused for good.
+func (w world) refusalsOf(p *gatewaytest.Payer, name string, wantsRepeat bool) (count int) {
 	over := alike(name)
 	for i := range over {
 		over[i].Daily.Amount = 1
 	}
-	w.expectRefusals(p, store.ErrLimit, over)
+	for _, answer := range must.Get(p.Store.Accept(w.Context(), over)) {
+		if refused, is := errors.AsType[*store.RefusedError](answer.Err); is && refused.Code == payments.LimitExceeded && refused.IsRepeat == wantsRepeat {
+			count++
+		} else if !errors.Is(answer.Err, store.ErrRefusalPending) {
+			w.Fatalf("a request over its limit gets %v", answer.Err)
+		}
+	}
+	return count
+}
+
+// refuse returns at the first moment at which all of some requests have been refused.
+func (w world) refuse(p *gatewaytest.Payer, name string) {
+	for deadline := time.Now().Add(time.Minute); w.refusalsOf(p, name, false) == 0; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.Fatal("the refusals stay pending")
+		}
+	}
 }
 
 // sendAgain recovers a database, and returns an error unless that still refuses some keys, in both spellings.
@@ -39,7 +56,9 @@ func TestARefusalOutlivesTheDatabase(t *testing.T) {
 		live, backup := w.backUpQueued()
 		p := w.start(live)
 		w.refuse(p, "over")
-		time.Sleep(5 * time.Second)
+		if w.refusalsOf(p, "over", true) == 0 {
+			w.Error("a repeat is not refused at once")
+		}
 		p.Kill()
 
 		p = w.start(backup)
@@ -53,9 +72,19 @@ func TestARefusalOutlivesTheDatabase(t *testing.T) {
 func TestARefusalOfTheLastMomentsOutlivesTheDatabase(t *testing.T) {
 	inWorld(t, func(w world) {
 		p := w.start(w.TempDir())
-		p.Cut(time.Hour)
+		p.Cut(20 * time.Second)
+		for range 10 {
+			if time.Sleep(time.Second); w.refusalsOf(p, "over", false) > 0 {
+				w.Fatal("a caller is refused, and no ledger can know of that")
+			}
+		}
+		for _, answer := range must.Get(p.Store.Accept(w.Context(), alike("over"))) {
+			if !errors.Is(answer.Err, store.ErrRefusalPending) {
+				w.Errorf("once the cause has passed, the key gets %v", answer.Err)
+			}
+		}
 		w.refuse(p, "over")
 		p.Kill()
-		knownbug.Expect(w, "open-5c", "taken for a new one", w.sendAgain(w.TempDir(), "over"))
+		must.NoError(w, w.sendAgain(w.TempDir(), "over"))
 	})
 }

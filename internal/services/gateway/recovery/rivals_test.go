@@ -106,7 +106,7 @@ func TestALostOrderIsTakenUnderNoOtherKey(t *testing.T) {
 		for i, refusal := range []error{nil, payments.OrderExpired} {
 			copied := paid[i]
 			copied.Key, copied.Refusal = "copy of "+copied.Key, refusal
-			if err := must.Get(p.Store.Accept(w.Context(), []store.Submission{copied}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+			if err := p.AnswerTo(copied); !errors.Is(err, payments.ReferenceInUse) {
 				w.Errorf("%s gets %v", copied.Key, err)
 			}
 		}
@@ -193,7 +193,7 @@ func TestALostPaymentKeepsItsLedgerReference(t *testing.T) {
 		p := w.StartSponsor(w.T, w.loseAndRecover(paid), nil)
 		for _, other := range []store.Submission{others[0], others[4]} { // a deposit, and an instant payment
 			other.Request.LedgerReference = "INV-1"
-			if err := must.Get(p.Store.Accept(w.Context(), []store.Submission{other}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+			if err := p.AnswerTo(other); !errors.Is(err, payments.ReferenceInUse) {
 				w.Errorf("%s gets %v", other.Key, err)
 			}
 		}

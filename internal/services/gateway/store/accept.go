@@ -39,7 +39,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, ErrManyRefusals, the submission's Refusal or a *RefusedError. No payment has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, ErrManyRefusals, ErrRefusalPending, the submission's Refusal or a *RefusedError. No payment has been stored for it.
 	Err error
 }
 
@@ -114,6 +114,9 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 		if d.precedents, err = t.precedents(copies); err != nil {
 			return err
 		}
+		if d.created, err = t.trueTime(); err != nil {
+			return err
+		}
 		for _, c := range copies {
 			if err := t.decide(c, d); err != nil {
 				return err
@@ -144,7 +147,7 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 // save writes the tables in the same order as every other attempt, and the rows of each in the order of their keys, so none can deadlock.
 func (t *session) save(d *decision) {
 	t.saveSpares(d.spares)
-	t.transaction.insert("gateway_refusals", d.refusalRows, "ON CONFLICT (id) DO UPDATE SET sent = 0, body = excluded.body")
+	t.saveRefusals(d.refusalRows)
 	if slices.Sort(d.holds); len(d.holds) > 0 {
 		t.insert("gateway_holds", mapped(d.holds, func(held int64) row { return row{[]int64{held}, []byte{}} }), "")
 		t.exec("INSERT INTO gateway_holds SELECT claim, NULL FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0 AND seq + 0 > $2", d.holds, t.state.Newest.Seq)

@@ -43,7 +43,7 @@ type arrival struct {
 	// token tells it from the others that are pending. Its payments' spares have it too.
 	token     uint32
 	newcomers []newcomer
-	refused   []note
+	refused   []unnotedRefusal
 }
 
 // newcomer is a payment without a Seq. If it repeats a lost request, it is to be given the fate of its note.
@@ -57,7 +57,10 @@ func arrivalFormat(c *coder, a *arrival) {
 		paymentFormat(c, &n.Payment)
 		number(c, &n.was)
 	})
-	list(c, &a.refused, func(n *note) { noteFormat(c, n) })
+	list(c, &a.refused, func(r *unnotedRefusal) {
+		noteFormat(c, &r.note)
+		number(c, &r.amount)
+	})
 }
 
 func (a *arrival) date() {
@@ -66,7 +69,7 @@ func (a *arrival) date() {
 	}
 }
 
-// saveArrival has the database date it. That comes last in a commit, so that arrivals become visible almost in the order of their times.
+// saveArrival has the database date it, unless it has its trueTime. That comes last in a commit, so that arrivals become visible almost in the order of their times.
 func (t *session) saveArrival(a *arrival) {
 	var queues int64
 	for i := range a.newcomers {
@@ -84,7 +87,8 @@ func (t *session) saveArrival(a *arrival) {
 		number = "(SELECT coalesce(max(number), 0) + 1 FROM gateway_arrivals)"
 	}
 	t.queue(func(row scanner) error { return row.Scan(&a.created) },
-		"INSERT INTO gateway_arrivals VALUES ("+number+", $1, "+t.store.clock()+", $2, $3) RETURNING created", int64(a.token), queues, encodeRow(arrivalFormat, a))
+		"INSERT INTO gateway_arrivals VALUES ("+number+", $1, coalesce(nullif(CAST($4 AS BIGINT), 0), "+t.store.clock()+"), $2, $3) RETURNING created",
+		int64(a.token), queues, encodeRow(arrivalFormat, a), a.created)
 	t.exec("INSERT INTO gateway_announced SELECT number, token FROM gateway_arrivals WHERE "+isPending+" AND token + 0 = $1", int64(a.token))
 }
 
@@ -153,9 +157,9 @@ func (t *session) takeIn(found pending) error {
 	var recalled []*newcomer
 	for _, a := range arrivals {
 		t.state.noteArrival(&a)
-		t.askToNoteRefusals(a.refused...)
+		t.askToNoteRefusals(a.refused)
 		for i := range a.refused {
-			t.postKey(ofOtherKey, short(a.refused[i][:]))
+			t.postKey(ofOtherKey, short(a.refused[i].note[:]))
 		}
 		for i := range a.newcomers {
 			n := &a.newcomers[i]

@@ -30,9 +30,17 @@ func checkpointFormat(c *coder, one *Checkpoint) {
 	}
 }
 
+// unrecorded is about the treasury's payments from before an upgrade or a loss. A batch may have run without one, and left no Return.
+// That batch is older than the upgrade's first checkpoint, or than the recovery's cut, so only a reorg which drops those can revive it.
+type unrecorded struct {
+	// Upgraded is the last Seq that an earlier release gave, and Revived the last for which there has been such a reorg.
+	Upgraded, Revived int64 `json:",omitzero"`
+}
+
 // addFirstCheckpoint is for a database that had none. Its last events are compared with the ledgers, as many as one commit can count.
 func (t *session) addFirstCheckpoint() error {
 	const checkedRows = 100_000
+	t.state.Unrecorded.Upgraded = t.state.Newest.Seq
 	before, err := column[int64](t, "SELECT last FROM gateway_events ORDER BY last DESC LIMIT 1 OFFSET $1", checkedRows)
 	t.saveCheckpoint(Checkpoint{Event: slices.Max(append(before, t.state.PrunedEvent))}, 0)
 	return err
@@ -70,6 +78,11 @@ func (s *Store) DropCheckpoints(ctx context.Context, before, newest Checkpoint) 
 		for side := range t.state.Books.Ledgers {
 			booked := &t.state.Books.Ledgers[side]
 			booked.Forks = append(booked.Forks, Gap{before.Blocks[side].Number + 1, newest.Blocks[side].Number})
+			if own := &t.state.Unrecorded; before.Blocks[side].Number < t.state.CutBlocks[side] {
+				own.Revived = t.state.Newest.Seq
+			} else if before.Blocks[side] == (transfer.Block{}) {
+				own.Revived = max(own.Revived, own.Upgraded)
+			}
 		}
 		if before.Event < t.state.PrunedEvent {
 			t.state.Books.UncheckedUntil = t.state.Books.PaymentsFrom
@@ -108,6 +121,10 @@ type Ends struct {
 	BySeq        map[int64]payments.Progress
 	// Returns has those of the payments that an earlier batch gave back, by Seq and newest first. It may have other payments' too.
 	Returns map[int64][]Return
+	// Orders has those that were given up with no block on record, by an earlier release or before a loss.
+	Orders []Payment
+	// Revived has the treasury's payments of that kind, if a reorg has reached back that far.
+	Revived []int64
 }
 
 // AreGivenUp reports whether they are payments that failed or were cancelled. The AsOf of each is a block that was final then.
@@ -119,6 +136,7 @@ const EndsAtOnce = 64
 // EndsAfter returns the ends of the first commits after an event.
 func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 	return reading(ctx, s, func(t *session) (all []Ends, _ error) {
+		var blockless [][]int64 // for each of all
 		err := t.each(func(rows scanner) error {
 			one := Ends{BySeq: map[int64]payments.Progress{}}
 			var body []byte
@@ -127,16 +145,25 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 				return err
 			}
 			err := decode(changesFormat, body, &changes)
+			var seqs []int64
 			for i := range changes {
-				c := &changes[i]
-				restsOnBlocks := c.Source != (payments.Tx{}) || payment.IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0
-				if c.Status.Ended() && restsOnBlocks && c.Reason.Code != payment.InDoubt && c.Reason.Code != payment.Settled {
+				switch c := &changes[i]; {
+				case !c.Status.Ended() || c.Reason.Code == payment.InDoubt || c.Reason.Code == payment.Settled:
+				case c.Source != (payments.Tx{}) || payment.IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0:
 					one.BySeq[c.seq] = c.Progress
+				case payment.IsGivenUp(c.Status):
+					seqs = append(seqs, c.seq)
 				}
 			}
-			all = append(all, one)
+			all, blockless = append(all, one), append(blockless, seqs)
 			return err
 		}, "SELECT last, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", event, EndsAtOnce)
+		if err == nil {
+			err = t.loadSlots(slices.Concat(blockless...)...)
+		}
+		for i := 0; i < len(all) && err == nil; i++ {
+			err = t.addBlockless(&all[i], blockless[i])
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -151,4 +178,20 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 		}
 		return all, err
 	})
+}
+
+// addBlockless is for some payments that were given up with no block on record. Their slots are loaded.
+func (t *session) addBlockless(to *Ends, seqs []int64) (err error) {
+	var orders []int64
+	for _, seq := range seqs {
+		if at := t.slot(seq); at.stage.isUnpaid() && at.queue.IsSponsored() {
+			orders = append(orders, seq)
+		} else if at.stage.isUnpaid() && seq <= t.state.Unrecorded.Revived {
+			to.Revived = append(to.Revived, seq)
+		}
+	}
+	if len(orders) > 0 {
+		to.Orders, err = t.payments(orders)
+	}
+	return err
 }

@@ -2,8 +2,11 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -26,6 +29,54 @@ var clockMigration = migration{
 
 // SetLedgerTime gives the time of a recent block, which is a second opinion on the database's clock.
 func (s *Store) SetLedgerTime(at time.Time) { s.ledgerTime.Store(at.UnixMicro()) }
+
+// errClockUnconfirmed means that the database's clock and the replica's have parted, and no block has shown yet which is right.
+var errClockUnconfirmed = errors.New("the database's clock differs from this replica's by over a minute, and no new block says which is right")
+
+// ownClock is a time that a ledger has confirmed, carried forward by the monotonic clock, which nobody sets.
+type ownClock struct {
+	sync.Mutex
+	time, confirmedAt time.Time
+	// partedAt is since when the database's clock has differed from it, or zero.
+	partedAt time.Time
+}
+
+func (c *ownClock) now() time.Time { return c.time.Add(time.Since(c.confirmedAt)) }
+
+func isNear(a, b time.Time) bool { return a.Sub(b).Abs() <= mostAhead }
+
+// ConfirmClock takes the times of both ledgers' newest blocks. One ledger can confirm a clock, and it takes both to overrule it.
+// They do that only if they are ahead, since old blocks may just be those of a node that lags.
+func (s *Store) ConfirmClock(ashgrove, brindle time.Time) {
+	c, now := &s.ownClock, time.Now()
+	c.Lock()
+	defer c.Unlock()
+	wall := now.Round(0)
+	for _, one := range [...]time.Time{wall, c.now()} {
+		if isNear(one, ashgrove) || isNear(one, brindle) {
+			c.time, c.confirmedAt = one, now
+			return
+		}
+	}
+	if earlier := slices.MinFunc([]time.Time{ashgrove, brindle}, time.Time.Compare); earlier.After(wall) && earlier.After(c.now()) {
+		c.time, c.confirmedAt = earlier, now
+	}
+}
+
+// trueTime returns the time of the replica's own clock if that overrules the database's, and otherwise 0.
+// It is unconfirmed until a block has been read since they parted, because a machine that was suspended looks the same.
+func (t *session) trueTime() (at int64, unconfirmed error) {
+	c := &t.store.ownClock
+	c.Lock()
+	defer c.Unlock()
+	if c.confirmedAt.IsZero() || isNear(c.now(), timeOf(t.now)) {
+		c.partedAt = time.Time{}
+		return 0, nil
+	} else if c.partedAt = cmp.Or(c.partedAt, time.Now()); c.confirmedAt.Before(c.partedAt) {
+		return c.now().UnixMicro(), errClockUnconfirmed
+	}
+	return c.now().UnixMicro(), nil
+}
 
 // earliest is a time that has come by both the database's clock and the ledger's.
 func (t *session) earliest() int64 { return min(t.now, cmp.Or(t.store.ledgerTime.Load(), t.now)) }

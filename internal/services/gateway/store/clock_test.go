@@ -1,13 +1,18 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -91,4 +96,62 @@ func TestNothingWaitsForATimeThatAWrongClockStored(t *testing.T) {
 	f.equal(len(f.story()), 0)
 	f.is(errOf(f.Get(t.Context(), IDOf("1"))), ErrForgotten)
 	f.is(errOf(reading(t.Context(), f.Store, func(t *session) (Batch, error) { return t.batch(1) })), ErrNoBatch)
+}
+
+func TestAClockThatTheLedgersOverruleDatesNothing(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	var confirming sync.WaitGroup
+	defer confirming.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	began, stale := time.Now().Add(-time.Second), time.Now().Add(-day)
+	f.ConfirmClock(stale, time.Now())
+	confirming.Go(func() {
+		for service.Sleep(ctx, 10*time.Millisecond) {
+			f.ConfirmClock(stale, time.Now())
+		}
+	})
+	for _, offset := range []string{"0", "30 days", "-2 hours"} {
+		f.setClock(offset)
+		f.accept(deposit(offset))
+		ok(f.Cancel(ctx, IDOf(offset)))
+	}
+	f.equal(len(ok(f.List(ctx, Filter{From: began, Before: time.Now().Add(time.Second), Limit: 9})).Payments), 3)
+	events := ok(f.Events(ctx, 0, 9))
+	f.equal(len(events), 3)
+	for _, e := range events {
+		f.equal(isNear(e.Created, time.Now()), true)
+	}
+}
+
+func TestALoneMachineThatBootsWithASlowClockDatesByTheLedgers(t *testing.T) {
+	f := replicaOf(t, t.TempDir()+"/gateway.db")
+	ledgers := time.Now().Add(day)
+	f.ConfirmClock(ledgers, time.Now().Add(-day))
+	f.equal(isNear(f.accept(deposit("one ledger lies"))[0].Payment.Created, time.Now()), true)
+
+	f.ConfirmClock(ledgers, ledgers)
+	waiting, stop := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer stop()
+	f.is(errOf(f.Accept(waiting, []Submission{deposit("both agree")})), context.DeadlineExceeded)
+	f.ConfirmClock(ledgers, ledgers)
+	f.equal(isNear(f.accept(deposit("both agree"))[0].Payment.Created, ledgers), true)
+}
+
+func TestAWrongClockOpensNoNewDay(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, databasetest.Postgres(t))
+	var found error
+	for _, offset := range []string{"0", "2 days"} {
+		f.setClock(offset)
+		f.ConfirmClock(time.Now(), time.Now())
+		f.is(f.catchUp(t.Context()), nil)
+		f.ConfirmClock(time.Now(), time.Now())
+		one := deposit(offset)
+		if one.Daily.Amount = 15 * protocol.Unit; f.accept(one)[0].Err == nil && offset != "0" {
+			found = errors.New("the key has spent two days' limits at once")
+		}
+	}
+	knownbug.Expect(t, "clock-2", "two days' limits", found)
 }

@@ -73,6 +73,8 @@ func (t *session) saveEvents() {
 	t.lock(eventsLock)
 	t.exec("UPDATE gateway_last_events SET last = greatest((SELECT max("+lastEventOfRoute+") FROM gateway_routes r), last, $1) + $2 WHERE route = $3 AND last = $4",
 		t.earliest(), left, t.store.number, t.state.LastEvent)
+	created, _ := t.trueTime() // A clock is set far more often than a machine is suspended, and an event cannot wait.
+	created = cmp.Or(created, t.now)
 	for i, one := range t.events {
 		left -= one.count
 		var marks []byte
@@ -81,7 +83,7 @@ func (t *session) saveEvents() {
 		}
 		t.exec(`INSERT INTO gateway_events SELECT last - $1, $2, $3, $4, CASE WHEN $5 THEN $6 ELSE last - $1 - $7 END, $9, $10
 			FROM (SELECT last FROM gateway_last_events WHERE route = $8 ORDER BY last DESC LIMIT 1) AS own`,
-			left, t.now, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks, one.ordinal)
+			left, created, one.batch, one.body, i == 0, t.state.LastEvent, one.count, t.store.number, marks, one.ordinal)
 		if marks != nil {
 			t.exec("INSERT INTO gateway_account_events SELECT $1, last FROM gateway_events ORDER BY last DESC LIMIT 1", one.ordinal)
 		}

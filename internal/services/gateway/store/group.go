@@ -22,6 +22,8 @@ const (
 	mostArrived = 16 * fullGroup
 	// mostAttempts is far more than races take, since each that is lost shows the next attempt its winner.
 	mostAttempts = 40
+	// confirmEvery spaces the attempts while the clocks are in doubt.
+	confirmEvery = 100 * time.Millisecond
 )
 
 // call is one of Accept that waits for a commit.
@@ -121,6 +123,7 @@ func (s *Store) commitGroup(ctx context.Context, candidates []*candidate) (err e
 			if err := s.catchUp(ctx); err != nil {
 				return err
 			}
+		case errors.Is(err, errClockUnconfirmed) && service.Sleep(ctx, confirmEvery):
 		case !database.IsRace(err):
 			return err
 		}

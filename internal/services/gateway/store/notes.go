@@ -100,7 +100,7 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	refused, err := t.takeRefusals(mostNotes - len(seqs))
+	refused, err := t.takeRefusals(batch, mostNotes-len(seqs))
 	return append(notes, refused...), err
 }
 
@@ -112,7 +112,9 @@ func (s *Store) ShutOut(ctx context.Context, number int64) error {
 			return err
 		}
 		refused, others := splitNotes(b.Notes)
-		t.askToNoteRefusals(refused...)
+		if len(refused) > 0 {
+			t.noteRefusalsAgain(number)
+		}
 		noted, err := t.selectPayments("id = ANY($1)", mapped(others, func(n note) int64 { return short(n[:]) }))
 		if err != nil {
 			return err

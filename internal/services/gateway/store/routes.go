@@ -64,6 +64,7 @@ type Store struct {
 	fault atomic.Pointer[fault]
 	// ledgerTime is what SetLedgerTime was last given, or 0.
 	ledgerTime atomic.Int64
+	ownClock   ownClock
 
 	calls chan *call
 	// arrived counts what this process has accepted since it last had the lock, and day is the one on which it last accepted.

@@ -60,6 +60,8 @@ type state struct {
 	Unnoted     unnoted     `json:",omitzero"`
 	HasNotes    bool        `json:",omitzero"` // whether gateway_notes has rows
 
+	Unrecorded unrecorded `json:",omitzero"`
+
 	Books Books `json:",omitzero"`
 
 	// Latest is the highest time that a commit has seen, since redate last ended.
@@ -152,6 +154,7 @@ func (t *session) parseState(oldestSchema int) error {
 		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, own)
 	}
 	t.state.LastEvent, t.state.wasStale = max(t.state.LastEvent, t.lastEvent), t.state.Stale != ""
+	_, _ = t.trueTime() // It notices when the clocks part.
 	if t.store.hasMetDamage.Load() {
 		t.state.Stale = cmp.Or(t.state.Stale, isDamaged)
 	}

@@ -43,8 +43,8 @@ type unwitnessed struct {
 	AtHome int64 `json:",omitzero"`
 	// HasEnds and HasRefusals say whether one of those has yet to be noted.
 	HasEnds, HasRefusals bool `json:",omitzero"`
-	// HeldSince is the earliest time in gateway_unwitnessed, or 0.
-	HeldSince int64 `json:",omitzero"`
+	// HeldSince and RefusedSince are the earliest times in gateway_unwitnessed and gateway_unnoted_refusals, or 0.
+	HeldSince, RefusedSince int64 `json:",omitzero"`
 }
 
 // RequireWitness makes the store show a failure or a cancellation only once ReleaseEnds has seen a later link that is final.
@@ -95,36 +95,48 @@ func (t *session) noteLink(number int64, b *Batch) (err error) {
 	return err
 }
 
-// ReleaseEnds announces some of the ends that a link of the Witness follows.
+// ReleaseEnds announces some of the ends and refusals that a link of the Witness follows.
 //
 // SECURITY: the link must be as deep as a transfer of the payment's amount waits. If a reorg dropped it, nothing would give an old database away.
 func (s *Store) ReleaseEnds(ctx context.Context, ends reads.ChainEnds) error {
-	seqs, err := reading(ctx, s, func(t *session) ([]int64, error) { return t.witnessed(ends, 1) })
+	seqs, err := reading(ctx, s, func(t *session) ([]int64, error) {
+		seqs, refused, err := t.witnessed(ends, 1)
+		return append(seqs, refused...), err
+	})
 	if err != nil || len(seqs) == 0 {
 		return err
 	}
 	return s.write(ctx, func(t *session) error { return t.releaseEnds(ends) })
 }
 
-func (t *session) witnessed(ends reads.ChainEnds, limit int) (_ []int64, err error) {
-	if err := t.state.checkFresh(); err != nil || t.state.Unwitnessed.HeldSince == 0 {
-		return nil, err
+// witnessed returns the Seqs of some ends, and the IDs of some refusals, whose notes are final.
+func (t *session) witnessed(ends reads.ChainEnds, limit int) (seqs, refused []int64, err error) {
+	if err := t.state.checkFresh(); err != nil {
+		return nil, nil, err
 	}
 	var next [protocol.Lanes]int64
 	for lane, final := range ends.Final {
 		if next[lane], err = t.batchAfter(Witness, final.Hash); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return column[int64](t, `SELECT seq FROM gateway_unwitnessed
-		WHERE batch > 0 AND (batch < $1 AND amount <= $2 OR batch < $3 AND amount <= $4 OR batch < $5) ORDER BY seq LIMIT $6`,
-		next[0], int64(ends.Limits[0]), next[1], int64(ends.Limits[1]), next[2], limit)
+	inTable := func(table, key string, since int64) (keys []int64) {
+		if since != 0 && err == nil {
+			keys, err = column[int64](t, "SELECT "+key+" FROM "+table+
+				" WHERE batch > 0 AND (batch < $1 AND amount <= $2 OR batch < $3 AND amount <= $4 OR batch < $5) ORDER BY 1 LIMIT $6",
+				next[0], int64(ends.Limits[0]), next[1], int64(ends.Limits[1]), next[2], limit)
+		}
+		return keys
+	}
+	seqs = inTable("gateway_unwitnessed", "seq", t.state.Unwitnessed.HeldSince)
+	refused = inTable("gateway_unnoted_refusals", "id", t.state.Unwitnessed.RefusedSince)
+	return seqs, refused, err
 }
 
 func (t *session) releaseEnds(chain reads.ChainEnds) error {
 	const atOnce = 8_000
-	seqs, err := t.witnessed(chain, atOnce)
-	if err != nil {
+	seqs, refused, err := t.witnessed(chain, atOnce)
+	if err = cmp.Or(err, t.releaseRefusals(refused)); err != nil || len(seqs) == 0 {
 		return err
 	}
 	ends, err := decodeLists(t, changesFormat, "SELECT body FROM gateway_unwitnessed WHERE seq = ANY($1) ORDER BY since, seq", seqs)
@@ -177,7 +189,7 @@ type Lack struct {
 	Unlinked time.Duration
 	// HasEnds and HasOrders say whether such payments have yet to be noted. A refusal counts as an end.
 	HasEnds, HasOrders bool
-	// Held is the age of the first end that cannot be shown.
+	// Held is the age of the first end or refusal that cannot be shown.
 	Held time.Duration
 }
 
@@ -185,13 +197,16 @@ func (t *session) ageOf(since int64) time.Duration {
 	if since == 0 || !t.store.needsWitness {
 		return 0
 	}
-	return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
+	own, _ := t.trueTime()                                                 // which may have dated it
+	apart := func(now int64) int64 { return max(now-since, since-now, 1) } // A clock can step back.
+	return time.Duration(min(apart(t.now), apart(own))) * time.Microsecond
 }
 
 func (t *session) lack() Lack {
 	lacking := t.state.Unwitnessed
 	return Lack{
-		Unlinked: t.ageOf(lacking.Since), HasEnds: (lacking.HasEnds || lacking.HasRefusals) && t.store.needsWitness, Held: t.ageOf(lacking.HeldSince),
+		Unlinked: t.ageOf(lacking.Since), HasEnds: (lacking.HasEnds || lacking.HasRefusals) && t.store.needsWitness,
+		Held:      max(t.ageOf(lacking.HeldSince), t.ageOf(lacking.RefusedSince)),
 		HasOrders: t.state.Unnoted != unnoted{},
 	}
 }

@@ -49,7 +49,7 @@ func recovered(t *testing.T, l *gatewaytest.Ledgers, queued ...store.Submission)
 func expectKeptOut(t *testing.T, p *gatewaytest.Payer, rival store.Submission) {
 	t.Helper()
 	rival.Key = "another key"
-	if err := must.Get(p.Store.Accept(t.Context(), []store.Submission{rival}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+	if err := p.AnswerTo(rival); !errors.Is(err, payments.ReferenceInUse) {
 		t.Fatalf("another key with its reference gets %v", err)
 	}
 }
