@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -18,6 +17,9 @@ import (
 
 // company is what the gateway's users want, and have been told.
 type company struct {
+	accounts []*account
+	// wisher is the account of the next keys.
+	wisher   *account
 	keys     []*key
 	byName   map[string]*key
 	purposes []*purpose
@@ -30,11 +32,15 @@ type company struct {
 
 // key is one idempotency key.
 type key struct {
-	name    string
-	purpose *purpose
-	request payments.Request
+	account *account
+	// name is its account's, a slash, and text.
+	name, text string
+	purpose    *purpose
+	request    payments.Request
 
 	heldUntil time.Time
+	// isTooMuch means that it is often sent with an API key that may not pay so much.
+	isTooMuch bool
 	// Each of these allows it to end unpaid.
 	isDenied, isUnwanted, isShortLived, mayLeaveWindow bool
 
@@ -63,9 +69,6 @@ func (k *key) describe() string {
 	return fmt.Sprintf("%s %s, %s to %x %s", r.Direction, r.Speed, r.Amount, r.Recipient[18:], r.LedgerReference)
 }
 
-// keyOf returns nil for a payment of the gateway's own.
-func (w *world) keyOf(name string) *key { return w.byName[strings.Trim(name, `"`)] }
-
 // question is a moment at which a request began.
 type question struct {
 	at     time.Time
@@ -73,7 +76,7 @@ type question struct {
 }
 
 // call makes one request at any replica. It reports false if no definite answer came.
-func (w *world) call(method, path, key string, body, into any) (asked question, refused *payments.Error, isAnswered bool) {
+func (w *world) call(secret, method, path, key string, body, into any) (asked question, refused *payments.Error, isAnswered bool) {
 	asked = question{time.Now(), w.losses}
 	var content []byte
 	if body != nil {
@@ -81,12 +84,12 @@ func (w *world) call(method, path, key string, body, into any) (asked question, 
 	}
 	if w.sleep(0.001, 0.01); w.chance(w.lossyProxy) {
 		w.reached("request held by a proxy")
-		w.during(w.seconds(1, 30), func() { go w.deliver(asked, method, path, key, content) })
+		w.during(w.seconds(1, 30), func() { go w.deliver(secret, method, path, key, content) })
 		w.sleep(0, 2)
 		return asked, nil, false
 	}
 	answered := make(chan *httptest.ResponseRecorder, 1)
-	go func() { answered <- w.deliver(asked, method, path, key, content) }()
+	go func() { answered <- w.deliver(secret, method, path, key, content) }()
 	var answer *httptest.ResponseRecorder
 	select {
 	case answer = <-answered:
@@ -115,15 +118,14 @@ func (w *world) isDefinite(asked question, refused *payments.Error) bool {
 }
 
 // deliver returns nil if no replica answers.
-func (w *world) deliver(asked question, method, path, key string, content []byte) *httptest.ResponseRecorder {
+func (w *world) deliver(secret, method, path, key string, content []byte) *httptest.ResponseRecorder {
 	p := pick(w, w.replicas...)
 	if p == nil || p.travel(context.Background(), 0) != nil {
 		return nil
 	}
 	request, answer := httptest.NewRequestWithContext(p.life, method, path, bytes.NewReader(content)), httptest.NewRecorder()
-	request.Header.Set("Authorization", "Bearer "+apiSecret)
+	request.Header.Set("Authorization", "Bearer "+secret)
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Trestle-Sent", strconv.FormatInt(asked.at.UnixMilli(), 10))
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
@@ -142,7 +144,7 @@ func (w *world) pursue(group ...*key) {
 		w.reached("one key at several replicas at once")
 		go w.create(group)
 	}
-	for ; ; w.sleep(0.2, 3) {
+	for ; ; w.sleep(0.2, 3+float64(len(w.keys))/8) {
 		if slices.ContainsFunc(group, func(k *key) bool { return k.known != w.losses || k.mustRepeat }) || w.chance(0.03) {
 			w.create(group)
 		}
@@ -155,6 +157,8 @@ func (w *world) pursue(group ...*key) {
 				go w.ask(k, http.MethodPost, "/decision", payments.Ruling{Action: k.decision()})
 			case (isOpen || k.isInDoubt()) && w.chance(0.5/float64(len(group))):
 				go w.ask(k, http.MethodGet, "", nil)
+			case k.id != "" && w.chance(0.03/float64(len(group))):
+				go w.snoop(k)
 			case k.end != "" && k.request.Order == nil && !w.story.hasDeepReorg && w.chance(0.01):
 				go w.createOther(k, k.route())
 			}
@@ -165,21 +169,21 @@ func (w *world) pursue(group ...*key) {
 func (w *world) create(group []*key) {
 	if k := group[0]; len(group) == 1 && w.chance(0.8) {
 		var payment payments.Payment
-		spelling := k.name
+		spelling := k.text
 		if w.story.losses == 0 && w.chance(0.3) { // After a loss, the runbook asks for the original spelling.
-			spelling = strconv.Quote(k.name)
+			spelling = strconv.Quote(k.text)
 		}
-		if asked, refused, isAnswered := w.call(http.MethodPost, "/v1/payments", spelling, k.request, &payment); isAnswered {
+		if asked, refused, isAnswered := w.call(w.secretFor(k), http.MethodPost, "/v1/payments", spelling, k.request, &payment); isAnswered {
 			w.created(k, asked, &payment, refused)
 		}
 		return
 	}
 	var many payments.Many
 	for _, k := range group {
-		many.Payments = append(many.Payments, payments.Keyed{IdempotencyKey: k.name, Request: k.request})
+		many.Payments = append(many.Payments, payments.Keyed{IdempotencyKey: k.text, Request: k.request})
 	}
 	var results payments.Results
-	asked, refused, isAnswered := w.call(http.MethodPost, "/v1/payments/batch", "", many, &results)
+	asked, refused, isAnswered := w.call(w.secretFor(group[0]), http.MethodPost, "/v1/payments/batch", "", many, &results)
 	if isAnswered && refused != nil {
 		w.fail(wrongAnswer, "a batch of requests was refused: %v", refused)
 	}
@@ -195,7 +199,7 @@ func (w *world) createOther(k *key, on *route) {
 	request, p := k.request, on.newPurpose(k.request.Direction, 1)
 	request.Route, request.Recipient, request.Amount = on.requested(), p.to, p.amount
 	w.reached("key used with another body")
-	if _, refused, isAnswered := w.call(http.MethodPost, "/v1/payments", k.name, request, new(payments.Payment)); isAnswered && refused == nil {
+	if _, refused, isAnswered := w.call(k.account.secret(), http.MethodPost, "/v1/payments", k.text, request, new(payments.Payment)); isAnswered && refused == nil {
 		w.fail(paidTwice, "%s has ended, and was accepted for another payment", k.name)
 	}
 }
@@ -213,7 +217,7 @@ func (w *world) tryOtherRoute() {
 // ask reads, cancels or decides on a payment.
 func (w *world) ask(k *key, method, verb string, body any) {
 	var payment payments.Payment
-	switch asked, refused, isAnswered := w.call(method, "/v1/payments/"+k.id+verb, "", body, &payment); {
+	switch asked, refused, isAnswered := w.call(k.account.secret(), method, "/v1/payments/"+k.id+verb, "", body, &payment); {
 	case !isAnswered:
 	case refused == nil:
 		w.shown(k, asked, payment)
@@ -224,8 +228,8 @@ func (w *world) ask(k *key, method, verb string, body any) {
 	}
 }
 
-// watchPayments reads the list of payments and the events.
-func (w *world) watchPayments() {
+// watchPayments reads an account's list of payments and its events.
+func (w *world) watchPayments(a *account) {
 	var after int64
 	for losses := 0; ; w.sleep(1, 4) {
 		if losses != w.losses {
@@ -234,21 +238,21 @@ func (w *world) watchPayments() {
 		var page payments.Page
 		var events payments.Events
 		if w.chance(0.2) {
-			asked, _, _ := w.call(http.MethodGet, "/v1/payments?limit=1000", "", nil, &page)
+			asked, _, _ := w.call(a.secret(), http.MethodGet, "/v1/payments?limit=1000", "", nil, &page)
 			for _, payment := range page.Payments {
-				if k := w.keyOf(payment.IdempotencyKey); k != nil {
+				if k := w.shownTo(a, payment); k != nil {
 					w.shown(k, asked, payment)
 				}
 			}
 			continue
 		}
-		asked, refused, _ := w.call(http.MethodGet, fmt.Sprint("/v1/events?limit=1000&after=", after), "", nil, &events)
+		asked, refused, _ := w.call(a.secret(), http.MethodGet, fmt.Sprint("/v1/events?limit=1000&after=", after), "", nil, &events)
 		if refused != nil && refused.Code == payments.EventsPruned {
 			after = 0
 		}
 		for _, event := range events.Events {
 			after = event.Number
-			if k := w.keyOf(event.Payment.IdempotencyKey); k != nil && event.Payment.Status.Ended() {
+			if k := w.shownTo(a, event.Payment); k != nil && event.Payment.Status.Ended() {
 				w.ended(k, asked, event.Payment)
 			}
 		}

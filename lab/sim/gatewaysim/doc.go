@@ -8,6 +8,7 @@
 //	database.go, conn.go   the database's server, and a process's connections to it
 //	process.go             the code under test. No other file imports the gateway
 //	traffic.go, company.go what the company and its customers want, and the requests that they make
+//	account.go             whose they are, and what the other accounts must not see
 //	faults.go, operator.go what goes wrong, and who restores and recovers
 //	incident.go            too deep a reorg, and its repair
 //	judge.go               what must never happen, and what must happen once the faults end

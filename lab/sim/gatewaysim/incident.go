@@ -54,7 +54,7 @@ func (r *route) attendDoubts() {
 
 // decide asks the recipient, who cannot tell twins apart. A payment that is still on its way counts as unpaid, which the gateway must refuse.
 func (w *world) decide(payment payments.Payment) string {
-	k := w.keyOf(payment.IdempotencyKey)
+	k := w.keyOf(payment.Account, payment.IdempotencyKey)
 	switch {
 	case k != nil && k.purpose.timesPaid(k.purpose.ledger.head()) == 0 && !k.purpose.isShunned:
 		w.reached("doubt decided: unpaid")

@@ -1,6 +1,7 @@
 package gatewaysim
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -94,9 +95,11 @@ type told struct {
 	id        string
 	last      payments.Progress
 	// known is the number of losses before the last request that got a definite answer, and acknowledged the same for the last that showed the payment.
-	known, acknowledged   int
-	acknowledgedAt        time.Time
-	refused               *payments.Error
+	known, acknowledged int
+	acknowledgedAt      time.Time
+	refused             *payments.Error
+	// refusedAt is when it first got a refusal that is final for a key.
+	refusedAt             time.Time
 	mustRepeat, wasListed bool
 
 	end payments.Status
@@ -144,10 +147,13 @@ func (w *world) created(k *key, asked question, payment *payments.Payment, refus
 	if k.refused == nil {
 		w.logf("%s is refused: %s: %v", k.name, refused.Code, refused)
 	}
-	k.refused = refused
+	if k.refused = refused; refused.Code != payments.IdempotencyConflict {
+		k.refusedAt = cmp.Or(k.refusedAt, time.Now())
+	}
 	w.reached("refused: " + string(refused.Code))
 	w.forgotten(k, asked, refused)
-	switch isExcused := refused.Code == payments.ReferenceInUse && len(k.purpose.keys) > 1 || refused.Code == payments.OrderExpired && k.isShortLived; {
+	switch isExcused := refused.Code == payments.ReferenceInUse && len(k.purpose.keys) > 1 || refused.Code == payments.OrderExpired && k.isShortLived ||
+		refused.Code == payments.LimitExceeded && k.isTooMuch; {
 	case k.end != "" && asked.at.After(k.endedAt):
 		k.route().fail(endChanged, "%s had ended as %s, and is now refused: %v", k.name, k.end, refused)
 	case !isExcused:
@@ -170,6 +176,9 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 		k.mayLeaveWindow = k.mayLeaveWindow || slices.ContainsFunc(w.keys, func(later *key) bool {
 			return later.pushesOut(k) && (k.id != "" || later.offeredAt != k.offeredAt && !later.offeredAt.IsZero())
 		})
+	}
+	if !k.refusedAt.IsZero() && asked.at.After(k.refusedAt) {
+		k.route().fail(endChanged, "%s had been refused as %s, and is now %s", k.name, k.refused.Code, payment.Status)
 	}
 	if k.id != "" && payment.ID != k.id {
 		k.route().fail(wrongAnswer, "%s had the ID %s, and now has %s", k.name, k.id, payment.ID)

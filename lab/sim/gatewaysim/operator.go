@@ -133,7 +133,11 @@ func (w *world) runRecovery() {
 	listsEnds, listsOthers := w.chance(0.3), w.chance(0.3)
 	for _, k := range w.keys {
 		if listsEnds && k.isEndedUnpaid() || listsOthers && k.end == "" && k.mayBeStopped() && w.chance(0.3) {
-			cancel, k.isUnwanted = append(cancel, k.name), true
+			if k.isUnwanted = true; k.account.name == "" {
+				cancel = append(cancel, k.text)
+			} else if k.id != "" {
+				cancel = append(cancel, k.id)
+			}
 		}
 	}
 	for began := time.Now(); ; w.sleep(1, 3) {

@@ -12,56 +12,69 @@ var plant = flag.Bool("plant", false, "build each planted bug, and search for it
 
 const gateway = "internal/services/gateway/"
 
-// noSecondRecord takes out a later guard, which would turn a forgotten key into a 503.
-var noSecondRecord = edit{gateway + "store/accept.go", "t.checkNew(c, d.precedents)", "error(nil)"}
-
-// bugs once paid twice, or paid what they had called unpaid. Each is named after its file in journal/bugs.
+// bugs once paid twice, or paid what they had called unpaid. Each is named after its file in journal/bugs. One program has them all, behind isPlanted.
 var bugs = []struct {
-	name    string
-	story   uint64
-	foundAs string // a pattern for the violation
-	edits   []edit
+	name, what string
+	foundAs    string // a pattern for the violation
+	// seed last showed it. Any change of the gateway can end that, and the search then goes on in the same story.
+	seed uint64
+	edit edit
 }{
 	{
-		"guard-1: pruning forgets the key", gatewaysim.Storm, "paid twice|end changed",
-		[]edit{{gateway + "store/accept.go", "case isKept:", "case isKept && false:"}, noSecondRecord},
+		"guard-1", "pruning forgets the key", "paid twice|end changed", 12,
+		edit{gateway + "store/accept.go", "case isKept:", `case isKept && !isPlanted("guard-1"):`},
 	},
 	{
-		"world-4: a key in quotes is another key", gatewaysim.Storm, "paid twice|wrong answer",
-		[]edit{{gateway + "store/accept.go", "spelling, id := range [...]ID{c.ID, c.twin}", "spelling, id := range [...]ID{c.ID}"}, noSecondRecord},
+		"world-4", "a key in quotes is another key", "paid twice|wrong answer", 6,
+		edit{gateway + "store/accept.go", "spelling, id := range [...]ID{c.ID, c.twin} {", `spelling, id := range [...]ID{c.ID, c.twin} { if spelling == 1 && isPlanted("world-4") { break }`},
 	},
 	{
-		"known-1: a recovery reads only part of the chain", gatewaysim.OneLoss, "paid twice|end changed",
-		[]edit{{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", "for _, payment := range link.Payments {\nif link.Block+10 < l.at.Cut.Block { break }"}},
+		"known-1", "a recovery reads only part of the chain", "paid twice|end changed", 25,
+		edit{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", `for _, payment := range link.Payments { if link.Block+10 < l.at.Cut.Block && isPlanted("known-1") { break }`},
 	},
 	{
-		"ops-4: a cancellation leaves no trace outside the database", gatewaysim.OneLoss, "false failure|end changed",
-		[]edit{{gateway + "work.go", "db.RequireWitness()", ""}},
+		"ops-4", "a cancellation leaves no trace outside the database", "false failure|end changed at .* had ended", 13,
+		edit{gateway + "work.go", "db.RequireWitness()", `if !isPlanted("ops-4") { db.RequireWitness() }`},
 	},
 	{
-		"guard-3: an order is cancelled while the ledger will still pay it", gatewaysim.Storm, "false failure",
-		[]edit{{gateway + "payment/next.go", "if !s.IsOrder {", "if true {"}},
+		"open-5c", "a refusal is given before a block has logged it", "end changed at .* had been refused", 91,
+		edit{gateway + "store/refusals.go", "untold; t.store.needsWitness {", `untold; t.store.needsWitness && !isPlanted("open-5c") {`},
 	},
 	{
-		"yard-1: a payment that was delivered and then dropped is sent again", gatewaysim.DeepReorg, "paid twice",
-		[]edit{{gateway + "treasury/orphans.go", "if err != nil || len(orphans.List) == 0 {", "if err != nil || true {"}},
+		"guard-3", "an order is cancelled while the ledger will still pay it", "false failure", 6,
+		edit{gateway + "payment/next.go", "if !s.IsOrder {", `if !s.IsOrder || isPlanted("guard-3") {`},
 	},
 	{
-		"porter-4b: a recovery does not read what a repair has let stand", gatewaysim.DeepReorgAndLoss, "paid twice",
-		[]edit{{gateway + "recovery/orphans.go", "all = append(all, lost...)", ""}},
+		"yard-1", "a payment that was delivered and then dropped is sent again", "paid twice", 21,
+		edit{gateway + "treasury/orphans.go", "if err != nil || len(orphans.List) == 0 {", `if err != nil || len(orphans.List) == 0 || isPlanted("yard-1") {`},
 	},
+	{
+		"porter-4b", "a recovery does not read what a repair has let stand", "paid twice", 256,
+		edit{gateway + "recovery/orphans.go", "all = append(all, lost...)", `if !isPlanted("porter-4b") { all = append(all, lost...) }`},
+	},
+}
+
+// noSecondRecord takes out a later guard, which would turn a forgotten key into a 503.
+var noSecondRecord = edit{
+	gateway + "store/accept.go", "t.checkNew(c, d.precedents); err",
+	`func() error { if isPlanted("guard-1") || isPlanted("world-4") { return nil }; return t.checkNew(c, d.precedents) }(); err`,
 }
 
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
 	const seeds = 1_000
+	edits := []edit{noSecondRecord}
 	for _, bug := range bugs {
-		t.Run(bug.name, func(t *testing.T) {
-			if edited(t, productRoot, bug.edits); !*plant {
-				return
-			}
-			played, others, isIt := 0, 0, regexp.MustCompile("^("+bug.foundAs+") at ")
-			for result := range search(t.Context(), build(t, bug.edits...), bug.story+gatewaysim.Stories, seeds, gatewaysim.Stories) {
+		edits = append(edits, bug.edit)
+	}
+	if edited(t, productRoot, edits); !*plant {
+		return
+	}
+	program := build(t, edits...).program
+	for _, bug := range bugs {
+		t.Run(bug.name+": "+bug.what, func(t *testing.T) {
+			played, others, isIt := 0, 0, regexp.MustCompile("^("+bug.foundAs+")")
+			for result := range search(t.Context(), player{program, bug.name}, bug.seed, seeds, gatewaysim.Stories) {
 				if played++; isIt.MatchString(result.Violation) {
 					t.Logf("after %d seeds, seed %d: %s", played, result.Seed, result.Violation)
 					return

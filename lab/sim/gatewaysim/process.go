@@ -29,8 +29,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const apiSecret = "simulated"
-
 var errKilled = errors.New("the process has been killed")
 
 // process is a replica, or one run of an operator's command. It freezes and dies at its edges: its goroutines run on, but
@@ -74,7 +72,7 @@ func (w *world) newProcess(name string) *process {
 	w.starts++
 	p := &process{w: w, name: fmt.Sprint(name, "#", w.starts), server: w.server, distance: w.seconds(0.0005, w.farthest)}
 	p.server.users++
-	p.life, p.stop = context.WithCancel(context.Background())
+	p.life, p.stop = context.WithCancel(context.WithValue(context.Background(), time.Duration(0), w.leastInterval)) // See slowLoops.
 	for _, r := range w.routes {
 		p.nodes = append(p.nodes, [...][]*node{p.newNodes(r.ledgers[0]), p.newNodes(r.ledgers[1])})
 	}
@@ -165,7 +163,11 @@ func (w *world) startReplica(index int) {
 	p := w.newProcess(fmt.Sprint("replica ", index))
 	config := gateway.DefaultConfig()
 	config.Listen, config.Retention.Duration = p.name, w.retention
-	config.APIKeys = []intake.APIKey{{Name: "company", SHA256: intake.HashSecret(apiSecret), Scopes: intake.Scopes}}
+	for _, a := range w.accounts {
+		config.APIKeys = append(config.APIKeys,
+			intake.APIKey{Name: "all" + a.name, Account: a.name, SHA256: intake.HashSecret(a.secret()), Scopes: intake.Scopes},
+			intake.APIKey{Name: "little" + a.name, Account: a.name, SHA256: intake.HashSecret(a.smallSecret()), Scopes: intake.Scopes, MaxAmount: new(smallLimit)})
+	}
 	if len(w.replicas) > 1 {
 		config.Database = "postgres://shared"
 	}

@@ -43,13 +43,26 @@ var ordered = []edit{
 	{"context/context.go", "for child := range c.children {", "for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {"},
 }
 
+// slowLoops lets a run give the polling of its processes a least interval, through their contexts.
+var slowLoops = []edit{
+	{loops, "var reported time.Time", "var reported time.Time; if least, is := ctx.Value(time.Duration(0)).(time.Duration); is { interval = max(interval, least) }"},
+	{loops, "if duration <= 0 {", "if least, is := ctx.Value(time.Duration(0)).(time.Duration); is && duration >= time.Second/10 { duration = max(duration, least) } else if duration <= 0 {"},
+}
+
+const loops = "internal/plumbing/service/loop.go"
+
 // build compiles this package's tests on a runtime with those edits, and with any of the product. It changes no file: the edits
 // go through the compiler's -overlay.
-func build(t *testing.T, ofProduct ...edit) (program string) {
+func build(t *testing.T, ofProduct ...edit) player {
 	folder := t.TempDir()
 	goroot := strings.TrimSpace(string(must.Get(exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output())))
 	sources := edited(t, filepath.Join(goroot, "src"), slices.Concat(serial, repeatable, ordered))
-	maps.Copy(sources, edited(t, productRoot, ofProduct))
+	maps.Copy(sources, edited(t, productRoot, slices.Concat(ofProduct, slowLoops)))
+	for path, source := range maps.Clone(sources) {
+		if strings.Contains(source, "isPlanted(") {
+			sources[filepath.Join(filepath.Dir(path), "planted.go")] = "package " + filepath.Base(filepath.Dir(path)) + plantedSwitch
+		}
+	}
 	replaced := map[string]string{}
 	for path, source := range sources {
 		replaced[path] = filepath.Join(folder, fmt.Sprint(len(replaced), ".go"))
@@ -60,8 +73,10 @@ func build(t *testing.T, ofProduct ...edit) (program string) {
 	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	return program
+	return player{program: program}
 }
+
+const plantedSwitch = `; import ("os"; "strings"); func isPlanted(name string) bool { return strings.Contains(os.Getenv("PLANTED"), name) }`
 
 const productRoot = "../../.."
 

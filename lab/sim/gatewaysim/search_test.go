@@ -47,8 +47,11 @@ func TestPlay(t *testing.T) {
 	})
 }
 
+// player is a program that build has made, and the planted edits that it is to switch on.
+type player struct{ program, planted string }
+
 // play runs one seed in a process of its own. If trace is not nil, it gets an account of the run.
-func play(ctx context.Context, program string, seed uint64, trace io.Writer) (result gatewaysim.Result) {
+func play(ctx context.Context, with player, seed uint64, trace io.Writer) (result gatewaysim.Result) {
 	// The gateway syncs every commit, which costs nothing in memory.
 	folder, err := os.MkdirTemp("/dev/shm", "gatewaysim")
 	if err != nil {
@@ -60,8 +63,8 @@ func play(ctx context.Context, program string, seed uint64, trace io.Writer) (re
 	defer cancel()
 
 	var complaints bytes.Buffer
-	command := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", fmt.Sprint("-play=", seed), fmt.Sprint("-play-trace=", trace != nil))
-	command.Dir, command.Env, command.Stderr = folder, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC"}, &complaints
+	command := exec.CommandContext(ctx, with.program, "-test.run=^TestPlay$", fmt.Sprint("-play=", seed), fmt.Sprint("-play-trace=", trace != nil))
+	command.Dir, command.Env, command.Stderr = folder, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "PLANTED=" + with.planted}, &complaints
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	if trace != nil {
 		command.Stderr = trace
@@ -74,7 +77,7 @@ func play(ctx context.Context, program string, seed uint64, trace io.Writer) (re
 }
 
 // search plays count seeds from first on, a step apart and one on each core, and yields each result as it comes.
-func search(ctx context.Context, program string, first, count, step uint64) iter.Seq[gatewaysim.Result] {
+func search(ctx context.Context, with player, first, count, step uint64) iter.Seq[gatewaysim.Result] {
 	return func(yield func(gatewaysim.Result) bool) {
 		ctx, stop := context.WithCancel(ctx)
 		results := make(chan gatewaysim.Result)
@@ -83,7 +86,7 @@ func search(ctx context.Context, program string, first, count, step uint64) iter
 		for range runtime.GOMAXPROCS(0) {
 			running.Go(func() {
 				for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-					results <- play(ctx, program, first+(n-1)*step, nil)
+					results <- play(ctx, with, first+(n-1)*step, nil)
 				}
 			})
 		}

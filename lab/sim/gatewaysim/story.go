@@ -15,6 +15,8 @@ type settings struct {
 	nodesEach         int     // of each ledger, for each process
 	farthest          float64 // seconds from a process to its nodes
 	databaseDistance  time.Duration
+	// leastInterval is how long any loop of the gateway rests. Most of a run's time goes into its polling, so few runs have it at full speed.
+	leastInterval time.Duration
 	// lateStarts is the chance that a new process has a node that lags.
 	lateStarts float64
 
@@ -32,6 +34,7 @@ func (w *world) drawSettings() {
 		nodesEach:         pick(w, 1, 1, 1, 1, 3),
 		farthest:          pick(w, 0.002, 0.02, 0.02, 0.15),
 		databaseDistance:  time.Duration(pick(w, 1, 1, 5, 20)) * time.Millisecond,
+		leastInterval:     time.Duration(pick(w, 0, 300, 500, 500, 500, 700, 700, 700, 700, 900, 900, 900)) * time.Millisecond,
 		float:             pick[protocol.Amount](w, 100, 10_000) * protocol.Unit,
 		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour, 50*time.Hour),
 		isLean:            w.chance(0.3), hasSponsorKey: w.chance(0.5), hasHook: w.chance(0.7),
@@ -39,6 +42,7 @@ func (w *world) drawSettings() {
 	if w.routeCount = pick(w, 1, 1, 2); w.story.hasBrokenRoute {
 		w.routeCount = 2
 	}
+	w.drawAccounts()
 	w.replicas = make([]*process, pick(w, 1, 2, 2, 3))
 }
 
@@ -79,7 +83,9 @@ func (w *world) play() {
 		w.breakRoute()
 	}
 	w.startReplicas()
-	go w.watchPayments()
+	for _, a := range w.accounts {
+		go w.watchPayments(a)
+	}
 	go w.attend()
 	if !await(time.Minute, func() bool { return w.answers > 0 }) {
 		w.fail(stalled, "the gateway has not started")

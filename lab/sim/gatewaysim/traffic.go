@@ -32,13 +32,13 @@ var (
 // makeTraffic has the company and its customers want payments while the storm lasts.
 func (w *world) makeTraffic() {
 	wishes := []func(*route){
-		(*route).wantPayment, (*route).wantPayment, (*route).wantTwins, (*route).wantReferenceTwice, (*route).wantBatch,
+		(*route).wantPayment, (*route).wantPayment, (*route).wantTwins, (*route).wantReferenceTwice, (*route).wantBatch, (*route).wantTooMuch,
 		(*route).wantOrder, (*route).wantOrder, (*route).wantOrderSignedAgain, (*route).wantBusySender,
 	}
 	wishes = slices.DeleteFunc(wishes, func(func(*route)) bool { return w.chance(0.3) })
 	wishes = append(wishes, (*route).wantPayment)
 	for pace := pick(w, 1.5, 3, 6); w.isStormy(); w.sleep(0, pace) {
-		if len(w.keys) < 150 {
+		if w.wisher = pick(w, w.accounts...); len(w.keys) < 150 {
 			pick(w, wishes...)(w.anyRoute())
 		}
 	}
@@ -46,7 +46,9 @@ func (w *world) makeTraffic() {
 
 func (r *route) newKey(p *purpose, request payments.Request) *key {
 	request.Route = r.requested()
-	k := &key{name: fmt.Sprint("k", len(r.keys)), purpose: p, request: request, told: told{known: -1, endedIn: -1}}
+	r.wisher.keyCount++
+	text := fmt.Sprint("k", r.wisher.keyCount)
+	k := &key{account: r.wisher, name: r.wisher.name + "/" + text, text: text, purpose: p, request: request, told: told{known: -1, endedIn: -1}}
 	r.keys, p.keys = append(r.keys, k), append(p.keys, k)
 	r.byName[k.name] = k
 	r.logf("%s is on %s for %s", k.name, r.Name, k.describe())
@@ -71,7 +73,7 @@ func (w *world) screen(candidates []payments.Candidate) (decisions []payments.De
 	}
 	for _, c := range candidates {
 		decision := payments.Decision{ID: c.ID, Action: payments.Allow}
-		if k := w.keyOf(c.IdempotencyKey); k != nil && time.Now().Before(k.heldUntil) {
+		if k := w.keyOf(c.Account, c.IdempotencyKey); k != nil && time.Now().Before(k.heldUntil) {
 			decision.Action, decision.RetryAfter = payments.Hold, uint32(w.between(1, 8))
 		} else if k != nil && k.isDenied {
 			decision.Action = payments.Deny
@@ -119,10 +121,17 @@ func (w *world) shun(p *purpose) {
 
 func (r *route) wantPayment() { go r.pursue(r.drawFate(r.newKey(r.drawPayment()))) }
 
-// wantTwins makes equal payments to one recipient, under different keys.
+func (r *route) wantTooMuch() {
+	k := r.drawFate(r.newKey(r.drawPayment()))
+	k.isTooMuch = k.request.Amount > smallLimit
+	go r.pursue(k)
+}
+
+// wantTwins makes equal payments to one recipient, under different keys or from different accounts.
 func (r *route) wantTwins() {
 	p, request := r.drawPayment()
 	for range r.between(2, 3) {
+		r.wisher = pick(r.world, r.accounts...)
 		k := r.drawFate(r.newKey(p, request))
 		time.AfterFunc(r.seconds(0, pick(r.world, 0.1, 15)), func() { r.pursue(k) })
 	}
