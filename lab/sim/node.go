@@ -320,7 +320,8 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	if _, err := n.look(); err != nil {
 		return err
 	}
-	if limit := new(big.Int).SetUint64(n.maxCostGwei * gwei); n.maxCostGwei > 0 && signed.Cost().Cmp(limit) > 0 {
+	fee := new(big.Int).Sub(signed.Cost(), signed.Value()) // go-ethereum caps this, and not the coin that a call carries.
+	if limit := new(big.Int).SetUint64(n.maxCostGwei * gwei); n.maxCostGwei > 0 && fee.Cmp(limit) > 0 {
 		n.w.reached("refused: over the fee cap")
 		return fmt.Errorf("tx fee exceeds the configured cap (%.2f ether)", float64(n.maxCostGwei)/gwei)
 	}

@@ -62,6 +62,9 @@ func (w *world) joinNetwork(s protocol.Side, t *terms) {
 		t.limits.MaxTxGas += 500_000 + t.checkpointSize*20_000
 		t.limits.MaxTxBytes += protocol.Lanes * t.checkpointSize * protocol.LotRowSize
 	}
+	if s == protocol.Ashgrove {
+		t.limits.MaxTxBytes = max(t.limits.MaxTxBytes, coordinator.LeastOnwardBytes)
+	}
 }
 
 func (w *world) payments(count int, recipients ...common.Address) []protocol.Payment {

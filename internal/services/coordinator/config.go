@@ -70,6 +70,9 @@ type LedgerConfig struct {
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
 }
 
+// LeastOnwardBytes hold a call with the largest parcel of onward transfers, which cannot be sent in parts.
+const LeastOnwardBytes = 14_000
+
 // DefaultConfig holds the settings that a file may leave out. They suit any EVM chain.
 func DefaultConfig() Config {
 	ledger := func(gasPerEntry uint64) LedgerConfig {
@@ -112,8 +115,14 @@ func (c Config) Validate() error {
 	if len(c.Routes) == 0 && c.Brindle.Key == (keys.Config{}) { // Otherwise only the network file says which keys are needed.
 		err = errors.Join(err, c.Key.Validate())
 	}
-	if problem := c.Onward.Key.Validate(); problem != nil && c.Onward.Key != (keys.Config{}) {
+	if c.Onward.Key == (keys.Config{}) {
+		return err
+	}
+	if problem := c.Onward.Key.Validate(); problem != nil {
 		err = errors.Join(err, fmt.Errorf("[onward.key]: %w", problem))
+	}
+	if c.Ashgrove.MaxTxBytes < LeastOnwardBytes {
+		err = errors.Join(err, fmt.Errorf("ashgrove.max_tx_bytes must be at least %d to carry onward transfers on", LeastOnwardBytes))
 	}
 	return err
 }

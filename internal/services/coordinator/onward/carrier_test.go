@@ -1,6 +1,7 @@
 package onward
 
 import (
+	"errors"
 	"math/big"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -114,6 +117,40 @@ func TestWhatTheSecondVaultPassesOverIsNotOfferedInEveryBlock(t *testing.T) {
 	w.passTheHour()
 	w.run(1)
 	w.expect(0, 0)
+}
+
+func TestAParcelIsNotOfferedAgainBeforeTheLogsOfItsCallAreRead(t *testing.T) {
+	w := newWorld(t, nil)
+	w.burnTo(toCedar, carol, protocol.Payment{Recipient: w.routes[1].Brindle.Token, Amount: usualAmount})
+	w.deliver()
+	w.run(1)
+	w.logsErr = errors.New("the block range is too wide")
+	for range 3 {
+		_ = w.carriers[0].Step(w.Context(), w.clock)
+		w.mine()
+	}
+	w.logsErr = nil
+	w.run(3)
+	w.expectCalls(1, 0)
+}
+
+func TestTheLargestParcelFitsTheLeastBytesThatAFileMayAllow(t *testing.T) {
+	w := newWorld(t, nil)
+	w.burn(toCedar, carol, 256)
+	w.deliver()
+	w.must(w.step())
+	tx := w.pool[evmtest.Key("carrier", 0).Address()][0]
+	if w.mine(); tx.Size() > coordinator.LeastOnwardBytes {
+		t.Errorf("its call has %d bytes", tx.Size())
+	}
+	w.expect(256, 0)
+
+	config := coordinator.DefaultConfig()
+	config.Deployment, config.Signers = "network.toml", []string{"http://signer"}
+	config.Ashgrove.MaxTxBytes, config.Onward.Key.Keystore = coordinator.LeastOnwardBytes-1, "onward.json"
+	if err := config.Validate(); err == nil || !strings.Contains(err.Error(), "max_tx_bytes must be at least") {
+		t.Errorf("a file that allows fewer gets %v", err)
+	}
 }
 
 func TestARefusedRefundAddressHoldsUpNoOtherAndIsPaidLater(t *testing.T) {

@@ -61,6 +61,9 @@ func (c *Carrier) begin(ctx context.Context, calls []call, now time.Time) (err e
 		if !passed || (spent > 0 && c.head.MaxGas > 0 && spent+t.gas > c.head.MaxGas/blockParts) {
 			continue
 		}
+		for _, p := range t.parcels {
+			p.wasSent = true
+		}
 		tx, err := c.sender.Pay(ctx, t.from.Address, t.input, t.gas, t.fee)
 		if err != nil {
 			return fmt.Errorf("carry onward transfers on: %w", err)

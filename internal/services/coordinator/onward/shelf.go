@@ -59,6 +59,8 @@ type parcel struct {
 	isStale bool // waiting must be read again
 	// passedOver are those that the second Vault would not take, or not at a fee that we pay, and refused those that the token would not pay back.
 	passedOver, refused setback
+	// wasSent means that a call for it may have run. Only the logs up to the head can then say what was passed over.
+	wasSent bool
 	// dueSince is when there was first a call to make for it, or zero.
 	dueSince moment
 }

@@ -45,6 +45,7 @@ type world struct {
 	pool     map[common.Address]map[uint64]*types.Transaction
 	receipts map[common.Hash]ethrpc.Receipt
 	minTip   int64
+	logsErr  error
 	// succeeded and reverted count the carriers' transactions, and requests and queries their calls and log queries.
 	succeeded, reverted, requests, queries int
 }
@@ -193,7 +194,9 @@ func (n node) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) (
 }
 
 func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	n.w.queries++
+	if n.w.queries++; n.w.logsErr != nil {
+		return nil, n.w.logsErr
+	}
 	return n.Client.Logs(ctx, query)
 }
 
