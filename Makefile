@@ -2,7 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway sim-filler fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
-.PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors
+.PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors test-deploy
 .PHONY: contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
@@ -26,7 +26,7 @@ HEAVY_AT_ONCE := $(call one_in,8)
 PACKAGES_AT_ONCE := -p $(call one_in,6) -parallel $(call one_in,4)
 NETWORKS_AT_ONCE := -p $(call one_in,16) -parallel $(call one_in,3)
 
-# These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
+# These tests assert a limit on elapsed time. test-timed gives each about eight cores, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
 	TestSubscriberThatStopsReadingDoesNotStallTheOthers TestSmokeScenario TestRotatingASignerStrandsNothing \
 	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm \
@@ -66,7 +66,7 @@ test:
 # CI runs this after `make test`. Chaos runs alone, because its scenarios have limits on latency.
 test-extra: tools
 	@$(MAKE) --no-print-directory build
-	@scripts/run-tiers "test-race-go test-race-lab" "planted planted-contracts" test-chaos
+	@scripts/run-tiers "test-race-go test-race-lab test-deploy" "planted planted-contracts" test-chaos
 
 # The targets of each group share their build folders, so they must not run side by side.
 contracts: check-bindings check-sdk-types lint-contracts test-contracts
@@ -99,7 +99,7 @@ test-real-others: tools sdk real-release version1
 test-timed: tools build real-release
 	@test $$($(LAB_TEST) -tags anvil -list $(TIMED_PATTERN) ./ledger ./e2e/... | grep -c ^Test) = $(words $(TIMED)) || \
 		{ echo "TIMED in the Makefile names a test that is missing or does not compile"; exit 1; }
-	$(LAB_TEST) -count 1 -p 1 -parallel 1 -tags anvil -run $(TIMED_PATTERN) ./ledger ./e2e/...
+	$(LAB_TEST) -count 1 -p $(call one_in,16) -parallel $(call one_in,16) -tags anvil -run $(TIMED_PATTERN) ./ledger ./e2e/...
 
 real-release:
 	scripts/release .run/release $$(go env GOHOSTOS)/$$(go env GOHOSTARCH)
@@ -112,6 +112,10 @@ version1:
 test-moves: tools real-release
 	for commit in 47ddc915 530cbd75; do scripts/build-earlier $$commit $$commit; done
 	$(LAB_TEST) -count 1 -tags anvil -run '^TestAMoveFromAnEarlierRelease$$' ./e2e/anvil
+
+# Checks a release of the last commit with the real Helm, Kubernetes, Compose and an OCI unpacker. It needs Linux and micromamba.
+test-deploy: tools sdk .tools/umoci .tools/deploy
+	$(LAB_TEST) -count 1 -tags deploy ./release
 
 test-sdk-errors: sdk
 	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/fees.test.ts sdk/test/lanes.test.ts
@@ -272,6 +276,12 @@ $(GETH):
 
 .tools/libsofthsm2.so:
 	scripts/install-tool $@ softhsm libsofthsm2
+
+.tools/umoci:
+	scripts/install-tool $@ umoci umoci
+
+.tools/deploy:
+	micromamba create -q -y -p $(abspath $@) -c conda-forge kubernetes-helm=4.1 kubernetes-server=1.34 docker-compose=5 bubblewrap
 
 .tools/promtool:
 	scripts/install-tool $@ prometheus promtool prometheus

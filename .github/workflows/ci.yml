@@ -17,7 +17,7 @@ jobs:
     # Debian packages Chromium, where Ubuntu has only a snap, and as root `make tools` can install it.
     container:
       image: node:20-bookworm
-      options: --init --shm-size 2g
+      options: --init --shm-size 2g --privileged # test-deploy mounts an image's files.
     timeout-minutes: 90
     strategy:
       fail-fast: false
@@ -33,6 +33,8 @@ jobs:
           go-version: 1.26.x
           check-latest: true
           cache-dependency-path: "**/go.sum"
+      - if: matrix.target == 'test-extra'
+        uses: mamba-org/setup-micromamba@v2
       - run: make ${{ matrix.target }}
       - if: failure()
         uses: actions/upload-artifact@v4

@@ -54,7 +54,7 @@ func composeCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&path, "config", "", "the service's TOML `file` (default ROLE.toml)")
-	command.Flags().StringVar(&image, "image", "trestle", "the `name` of the local image that the Dockerfile built")
+	command.Flags().StringVar(&image, "image", "trestle", "the `name` of the local image, from a release or the Dockerfile")
 	return command
 }
 

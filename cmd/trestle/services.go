@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +45,7 @@ func serviceCommand[Config any](
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			signal.Ignore(syscall.SIGHUP) // Operators send it to have a file read again, and must not lose the service by that.
 			config, err := load(path)
 			if err != nil {
 				return err

@@ -19,8 +19,8 @@ import (
 // publish packages the program that the tests have built, and copies the last commit to a repository without history. The fixed
 // dates give one tree one version in Go's module cache.
 const publish = `
-cp "$PROGRAM" "$RELEASE/trestle-test"
-scripts/package "$RELEASE"
+cp "$PROGRAM" "$RELEASE/trestle-test-here"
+VERSION=test scripts/package "$RELEASE"
 git archive --prefix=source/ HEAD | tar -x -C "$RELEASE"
 cd "$RELEASE/source"
 git init --quiet --initial-branch main && git add --all --force
@@ -73,7 +73,7 @@ func TestTheManualsFirstTransfersWork(t *testing.T) {
 	run(home, manual("sh", 2), "25 was minted to "+key.Address().Hex())
 	w.holds(key, 62_500_000, 37_500_000)
 
-	run(project, `cp "$DEPLOYMENT" "$RELEASE"/*.tgz .`)
+	run(project, `cp "$DEPLOYMENT" "$RELEASE"/trestle-sdk-*.tgz .`)
 	write(project, "pay.mjs", manual("js", 0))
 	run(project, manual("sh", 3), "minted - 7.25 was minted to "+w.bob.Address().Hex())
 	run(project, "cat node_modules/@trestle/sdk/{README.md,LICENSE}", manual("js", 0), read(root, "LICENSE"))

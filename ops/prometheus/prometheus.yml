@@ -17,4 +17,4 @@ scrape_configs:
     # scheme: https
     # tls_config: { ca_file: /etc/trestle/ca.pem }
     static_configs:
-      - targets: ["127.0.0.1:9400"]
+      - targets: ["127.0.0.1:9400", "127.0.0.1:9401", "127.0.0.1:9402"] # a signer, a coordinator and a monitor

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -42,6 +43,9 @@ func Parse(name string, text []byte, config Validator) error {
 		return fmt.Errorf("%s:%d: %w", name, line, err)
 	}
 	if err == nil {
+		err = revealURLs(name, "", reflect.ValueOf(config))
+	}
+	if err == nil {
 		err = config.Validate()
 	}
 	if err != nil {
@@ -54,7 +58,7 @@ func Parse(name string, text []byte, config Validator) error {
 // so that a configuration means the same from any working directory.
 func Resolve(configPath string, paths ...*string) {
 	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
+		if *path != "" && !filepath.IsAbs(*path) && !strings.HasPrefix(*path, fsutil.FromEnvironment) {
 			*path = filepath.Join(filepath.Dir(configPath), *path)
 		}
 	}

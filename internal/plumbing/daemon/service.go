@@ -101,7 +101,7 @@ func (s *Service) Run(ctx context.Context, shared func() error) error {
 	ready := func() error { return errors.Join(shared(), s.anyReady()) }
 	mux := s.opsHandler(ready)
 	for _, route := range s.routes {
-		mux.Handle("GET /readyz/"+route.Name, readiness(func() error { return errors.Join(shared(), route.Ready()) }))
+		mux.Handle("/readyz/"+route.Name, readiness(func() error { return errors.Join(shared(), route.Ready()) }))
 	}
 	s.Serve(s.ops.Listen, s.ops.TLS, mux)
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
@@ -132,8 +132,9 @@ func (s *Service) opsHandler(ready func() error) *http.ServeMux {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.Handle("GET /readyz", readiness(ready))
+	// These take any method, since HAProxy checks with OPTIONS.
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.Handle("/readyz", readiness(ready))
 	return mux
 }
 

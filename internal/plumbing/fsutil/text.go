@@ -9,7 +9,10 @@ import (
 
 // ReadText returns a file that a person may have saved, in UTF-8 and without the byte order mark that Windows tools add.
 func ReadText(path string) ([]byte, error) {
-	saved, err := os.ReadFile(path)
+	return decoded(os.ReadFile(path))
+}
+
+func decoded(saved []byte, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}

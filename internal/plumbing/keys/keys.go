@@ -6,12 +6,13 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
 // Key signs with one secp256k1 key.
@@ -21,7 +22,7 @@ type Key interface {
 	Sign(digest common.Hash) ([crypto.SignatureLength]byte, error)
 }
 
-// Config is the [key] table: a keystore, a hardware module or a KMS. A secret has a file of its own, to keep it
+// Config is the [key] table: a keystore, a hardware module or a KMS. A secret has a file or a variable of its own, to keep it
 // out of arguments and configs.
 type Config struct {
 	Keystore     string `toml:"keystore"` // an encrypted file in the Web3 Secret Storage format
@@ -133,8 +134,8 @@ func Create(config Config) (Key, error) {
 }
 
 // readSecret keeps a byte order mark, because a key that was made with such a file has the mark in its password.
-func readSecret(path string) (string, error) {
-	text, err := os.ReadFile(path)
+func readSecret(source string) (string, error) {
+	text, err := fsutil.ReadSecret(source)
 	return strings.TrimRight(string(text), "\r\n"), err
 }
 

@@ -41,11 +41,11 @@ func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
 	r := &Receiver{url: url, client: outbound.NewClient(func(t *http.Transport) { t.MaxIdleConnsPerHost = mostConnections })}
 	r.client.Timeout = timeout
 	for _, file := range secretFiles {
-		text, err := fsutil.ReadText(file)
+		text, err := fsutil.ReadSecretText(file)
 		if err != nil {
 			return nil, err
 		}
-		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(strings.TrimSpace(string(text)), "whsec_"))
+		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(text, "whsec_"))
 		if err != nil || len(secret) < minSecretBytes {
 			return nil, fmt.Errorf("the secret must be %d bytes or more in base64, as from `openssl rand -base64 32`, and that of %s is not", minSecretBytes, file)
 		}
