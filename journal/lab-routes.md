@@ -89,6 +89,7 @@ Unless a row says otherwise, each ran once, on 8 cores that were shared with oth
 | --- | --- | --- |
 | `broken-routes` without `onward`, before the attacker's change | Brindle's worst minutes: mints 11.7 s, releases 24.2 s. Dunlin's Vault was paused 10.2 s after its counterfeit, and Cedar's 14.6 s after its reorg. The checker counted 16,935,636 as paid out without backing on Cedar | passed |
 | `broken-routes` as it is, on 32 shared cores | Brindle's worst minutes: mints 8.0 s, releases 24.2 s. Without the other ledgers' faults, on 12 cores, they were 11.9 s and 24.3 s. Dunlin's Vault was paused 8.1 s after its counterfeit | passed |
+| `broken-routes` and the same without the other ledgers' faults, one after the other on the same 16 cores, at 41c4f6d2 | Brindle's worst minutes: mints 8.9 s against 7.9 s, and releases 24.2 s against 24.3 s | both passed |
 | `lost-primary` without `accounts` | 503,784 payments. The longest wait for acceptance was 30.4 s. Worst minutes: mints 11.1 s, releases 13.0 s | passed |
 | A counterfeit of 3,000,000, with the monitor killed | The attacker emptied Cedar's Escrow of about 1,000,000, and sent 499,782 on to Brindle. Brindle's backing stayed whole | passed |
 | Two routes on the full network, with liars, a thief, kills, wipes, cuts, reorgs and a flood | No finding on either route | passed |

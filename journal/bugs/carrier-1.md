@@ -11,4 +11,7 @@ None lost money. They had three causes.
 | 2000100170 | A parcel cannot be sent in parts, and its call was larger than `max_tx_bytes` | A file with `[onward.key]` must allow 14,000 bytes, which hold the largest parcel. The simulation draws no less for a network's home ledger |
 | 2000100622, 749, 1024 and 1569 | The simulated node counted the coin that a call carries against its fee cap. go-ethereum's `checkTxFee` takes only the gas and its price | The simulated node does as go-ethereum does. The product did not change |
 
+With those changes, seed 2000100514 stalled. Its node was slow and gave six blocks of logs at a time. The carrier asked for more after each success, so half of its requests were refused, and it seldom reached the head.
+It now keeps a span for 16 pages after a refusal, and gives a parcel back without waiting for the logs.
+
 **A wrong guess.** The first fix for the first row waited for the logs only after a call's receipt. The seed still failed, because its carrier had given the call up for lost, and it had run all the same.

@@ -126,5 +126,5 @@ func TestTheImageCarriesATransfer(t *testing.T) {
 		return expectStatus(http.MethodGet, fmt.Sprintf("http://127.0.0.1:%d/v1/transfers/deposits/0/1", port+2))
 	})
 	networktest.Begin(t, c.command(wallet, env, "init", "signer", "--ashgrove", "ethereum", "--brindle", "op", "--config", "/signer.toml")).Expect(1, "read-only file system")
-	networktest.Begin(t, c.command(wallet, env[1:], "deposit", "1", "--ref", "invoice-2")).Expect(1, `variable "PASSWORD" is not set`)
+	networktest.Begin(t, c.command(wallet, env[1:], "deposit", "1", "--ref", "invoice-2")).Expect(2, `variable "PASSWORD" is not set`)
 }

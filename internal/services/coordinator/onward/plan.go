@@ -130,7 +130,7 @@ func (s *shelf) plan(o outlook) []call {
 	for _, p := range s.parcels {
 		if s.due(p, o.head, o.time).Sign() == 0 || (o.wants != nil && !o.wants(p.Parcel)) {
 			p.dueSince = moment{}
-		} else if p.dueSince = cmp.Or(p.dueSince, o.moment); !p.isStale && (!p.wasSent || s.readTo == o.head.Number) {
+		} else if p.dueSince = cmp.Or(p.dueSince, o.moment); !p.isStale && (!p.wasSent || s.readTo == o.head.Number || p.isLate(o.head)) {
 			due, isOurs = append(due, p), isOurs || o.hasWaited(p.dueSince)
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	maxChecks = 256
 	// A page of logs spans firstSpan blocks at first. It grows up to maxSpan, and shrinks when it has over fullPage logs.
 	firstSpan, maxSpan, fullPage = 128, 8_192, 1_000
+	// calmPages are read before it grows again, so that a provider's limit does not refuse every other request.
+	calmPages = 16
 )
 
 // shelf is what is known to wait in one Forwarder.
@@ -42,6 +44,7 @@ type shelf struct {
 	isShort     bool // The parcels add up to more than the balance, so the next head checks them all again.
 	// The logs have been read up to the block readTo. The next page spans span blocks.
 	readTo, span uint64
+	calm         int // how many more pages keep that span
 	search       search
 
 	// closed has the ledgers whose routes have lately refused a call.
@@ -172,7 +175,9 @@ func (s *shelf) read(ctx context.Context, ledger ethrpc.Client, from, to uint64,
 		Addresses: []common.Address{s.Address}, Topics: [][]common.Hash{{bridge.HeldTopic, bridge.ForwardedTopic, bridge.ReturnedTopic}},
 	})
 	if size := to - from + 1; err != nil || len(logs) > fullPage {
-		s.span = max(size/2, 1)
+		s.span, s.calm = max(size/2, 1), calmPages
+	} else if s.calm > 0 {
+		s.calm--
 	} else if size == s.span {
 		s.span = min(size+size/2+1, maxSpan)
 	}
