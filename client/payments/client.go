@@ -91,11 +91,15 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) (results []Re
 			}
 		}
 	}()
+	var pending []int // These are being refused, and hold up no later part.
 	for len(open) > 0 {
 		part := open[:min(len(open), partSize)]
-		again, err := c.createPart(ctx, requests, part, results, isInDoubt)
+		again, refused, err := c.createPart(ctx, requests, part, results, isInDoubt)
 		if err != nil {
 			return results, err
+		}
+		if pending = append(pending, refused...); len(again) == 0 && len(part) == len(open) {
+			again, pending = pending, nil
 		}
 		if open = append(again, open[len(part):]...); len(again) > 0 && !service.Sleep(ctx, maxBackoff) {
 			return results, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
@@ -107,8 +111,8 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) (results []Re
 // partSize keeps a request under the gateway's limit on a body, even with the most metadata.
 const partSize = 200
 
-// createPart fills in the results at some indexes, and returns the indexes to try again.
-func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result, isInDoubt []bool) (again []int, _ error) {
+// createPart fills in the results at some indexes, and returns the indexes to try again, with those whose refusals are pending apart.
+func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result, isInDoubt []bool) (again, pending []int, _ error) {
 	var many Many
 	for _, i := range part {
 		one := requests[i]
@@ -121,19 +125,22 @@ func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, r
 		isInDoubt[i] = isInDoubt[i] || *out.isInDoubt
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(answer.Results) != len(part) {
-		return nil, fmt.Errorf("%w: it gave %d results for %d payments", ErrUnknown, len(answer.Results), len(part))
+		return nil, nil, fmt.Errorf("%w: it gave %d results for %d payments", ErrUnknown, len(answer.Results), len(part))
 	}
 	for at, result := range answer.Results {
-		if result.Error != nil && result.Error.isTemporary() {
+		switch {
+		case result.Error != nil && result.Error.Code == RefusalPending:
+			pending = append(pending, part[at])
+		case result.Error != nil && result.Error.isTemporary():
 			again = append(again, part[at])
-		} else {
+		default:
 			results[part[at]] = result
 		}
 	}
-	return again, nil
+	return again, pending, nil
 }
 
 // Get returns the payment that has an ID.

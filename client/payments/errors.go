@@ -26,6 +26,7 @@ const (
 	TooLarge            Code = "too_large"            // 413
 	QueueFull           Code = "queue_full"           // 429
 	Unavailable         Code = "unavailable"          // 503: the request may or may not have been stored
+	RefusalPending      Code = "refusal_pending"      // 503: a repeat gets the refusal, once that would outlive the database
 	NeedsRecovery       Code = "needs_recovery"       // 503
 )
 
@@ -38,7 +39,7 @@ var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
 // Error is a gateway's refusal.
 type Error struct {
 	Status  int    `json:"status"` // the HTTP status
-	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,needs_recovery"`
+	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,already_decided,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,refusal_pending,needs_recovery"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
 	Repeat  bool   `json:"repeat,omitempty" doc:"The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key."`

@@ -2,6 +2,7 @@ package payments
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -111,6 +112,38 @@ func TestOneReplicasRetryAfterDoesNotKeepACallFromTheOther(t *testing.T) {
 		_, err := between(restarting, inMaintenance).Create(t.Context(), "key", Request{})
 		if took := time.Since(start); err != nil || took > 2*time.Second {
 			t.Errorf("after %v, Create gives %v", took, err)
+		}
+	})
+}
+
+func TestPendingRefusalsHoldUpNoLaterPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		refuseFirstRows := func(w http.ResponseWriter, r *http.Request) {
+			var many Many
+			must.NoError(t, json.NewDecoder(r.Body).Decode(&many))
+			results := make([]Result, len(many.Payments))
+			for i := range results {
+				if results[i].Payment = new(Payment); many.Payments[i].IdempotencyKey == "over" {
+					results[i] = Result{Error: &Error{Status: http.StatusServiceUnavailable, Code: RefusalPending}}
+					if time.Since(began) >= 3*time.Second {
+						results[i].Error = &Error{Status: http.StatusForbidden, Code: LimitExceeded}
+					}
+				}
+			}
+			must.NoError(t, json.NewEncoder(w).Encode(Results{Results: results}))
+		}
+		requests := make([]Keyed, 10*partSize)
+		for i := 0; i < len(requests); i += partSize {
+			requests[i].IdempotencyKey = "over"
+		}
+		for i, result := range must.Get(between(refuseFirstRows, nil).CreateMany(t.Context(), requests)) {
+			if isOver := i%partSize == 0; isOver != (result.Payment == nil) || isOver && result.Error.Code != LimitExceeded {
+				t.Errorf("row %d gets %+v", i, result)
+			}
+		}
+		if took := time.Since(began); took != 3*time.Second {
+			t.Errorf("it took %s", took)
 		}
 	})
 }

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/intake -run 'TestARefusalOfTheLastMoments|TestARefusalIsGivenOnly'
+Test: go test ./internal/services/gateway/recovery ./internal/services/gateway/intake ./client/payments -run 'TestARefusalOfTheLastMoments|TestARefusalIsGivenOnly|TestPendingRefusals'
 
 # A refusal that no block had logged yet was lost with the database
 

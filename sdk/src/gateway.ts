@@ -126,6 +126,7 @@ export class Gateway {
   async createMany(requests: readonly PaymentRequest[], options: Abortable = {}): Promise<Result[]> {
     const [results, open] = [[] as Result[], [...requests.entries()]]
     const inDoubt: number[] = []
+    const pending: typeof open = [] // These are being refused, and hold up no later part.
     while (open.length > 0) {
       const part = open.splice(0, partSize)
       const body = { payments: part.map(([, request]) => this.#routed(request)) }
@@ -137,7 +138,13 @@ export class Gateway {
         throw error instanceof GatewayError && results.length > 0 ? new NoAnswerError(error) : error // Earlier parts are stored.
       })
       for (const [at, [i]] of part.entries()) results[i] = answer.results[at] as Result
-      const again = part.filter(([i]) => isTemporary(results[i]?.error))
+      const again: typeof open = []
+      for (const one of part) {
+        const error = results[one[0]]?.error
+        if (error?.code === 'refusal_pending') pending.push(one)
+        else if (isTemporary(error)) again.push(one)
+      }
+      if (again.length + open.length === 0) again.push(...pending.splice(0))
       open.unshift(...again)
       if (again.length > 0) await nextTick(maxBackoff, options.signal)
     }

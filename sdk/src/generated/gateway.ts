@@ -341,12 +341,16 @@ export interface components {
             outside?: string;
             /** @description What the gateway's payments took from the treasury. */
             paid: string;
-            /** @description What they paid to it, such as refills and refunds, less any loss in a wind-down. */
+            /** @description What they paid to it, such as refills, refunds and revenue, less any loss in a wind-down. */
             received: string;
+            /** @description The part of received that is fees. */
+            revenue?: string;
+            /** @description The gas that is no payment's share: transactions that carried none, and rounding. */
+            unshared_gas_wei?: string;
         };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "already_decided" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "refusal_pending" | "needs_recovery";
             field?: string;
             message: string;
             /** @description The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key. */
@@ -377,6 +381,10 @@ export interface components {
         Flow: {
             /** @description Paid to their recipients. */
             delivered: components["schemas"]["Total"];
+            /** @description Their shares of the bridge's fees. */
+            fees_wei?: string;
+            /** @description The sent payments' shares of the gas, on their source ledger. Absent if it is zero. */
+            gas_wei?: string;
             /** @description On their way, on their way back, or kept as debts when the period ended. */
             in_flight: components["schemas"]["Total"];
             in_flight_before: components["schemas"]["Total"];
@@ -386,6 +394,8 @@ export interface components {
             owed: components["schemas"]["Total"];
             /** @description Paid back to their senders. */
             refunded: components["schemas"]["Total"];
+            /** @description The fees that the sent orders paid to the treasury, beside their amounts. */
+            revenue?: string;
             /** @description Taken from their senders. */
             sent: components["schemas"]["Total"];
             /** @description Struck by a repair. They count when the gateway saw that. */
@@ -432,10 +442,15 @@ export interface components {
             speed?: "standard" | "fast" | "instant";
         };
         Line: {
+            account?: string;
             amount?: string;
             /** @description Only if it was delivered or refunded. */
             destination?: components["schemas"]["Tx"];
+            /** @description The same for the bridge's fees. */
+            fees_share_wei?: string;
             fees_wei?: string;
+            /** @description Its source transaction's gas, divided by the payments in that, and rounded down. */
+            gas_share_wei?: string;
             gas_wei?: string;
             id?: string;
             idempotency_key?: string;
@@ -459,6 +474,8 @@ export interface components {
             paid_out?: string;
             recipient?: Hex;
             reference?: string;
+            /** @description The fee that it paid to the treasury. It and the shares are absent if it was sent earlier. */
+            revenue?: string;
             sender: Hex;
             /** @description It counts in in_flight_before, and not in sent. */
             sent_earlier?: boolean;
@@ -596,6 +613,8 @@ export interface components {
             payouts: components["schemas"]["Flow"];
             /** @description The treasury's deposits to itself, which refill the float. */
             refills: components["schemas"]["Flow"];
+            /** @description That of all flows together. */
+            revenue?: string;
             /** @description Customers' orders, which move no money of the treasury's unless they pay it. */
             sponsored_deposits: components["schemas"]["Flow"];
             sponsored_payouts: components["schemas"]["Flow"];
