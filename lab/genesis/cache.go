@@ -2,11 +2,13 @@ package genesis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -15,7 +17,7 @@ import (
 )
 
 // cachedStates is how many states the cache keeps for each ledger. The largest is about a gigabyte.
-const cachedStates = 3
+const cachedStates = 6
 
 // Cache is a folder of users' states that networks share. Networks take copies, so it may be deleted at any time.
 type Cache string
@@ -35,13 +37,13 @@ func (c Cache) with(ctx context.Context, u users, use func(dir string) error) er
 	if err := os.MkdirAll(shelf, 0o750); err != nil {
 		return fmt.Errorf("open the genesis cache: %w", err)
 	}
-	lock := flock.New(shelf + ".lock")
+	dir := filepath.Join(shelf, fmt.Sprintf("%s-v%d", u.fingerprint(), statedir.Format))
+	lock := lockOf(dir)
 	if _, err := lock.TryLockContext(ctx, 100*time.Millisecond); err != nil {
 		return fmt.Errorf("lock the genesis cache: %w", err)
 	}
 	defer lock.Close()
 
-	dir := filepath.Join(shelf, fmt.Sprintf("%s-v%d", u.fingerprint(), statedir.Format))
 	if _, err := statedir.Root(dir); err == nil && use(dir) == nil {
 		return os.Chtimes(dir, time.Now(), time.Now())
 	}
@@ -58,7 +60,13 @@ func (c Cache) with(ctx context.Context, u users, use func(dir string) error) er
 	return use(dir)
 }
 
-// evict removes all but the most recently used entries of shelf.
+// lockOf returns the lock of an entry and its drafts. Its empty file is never removed, since another process may be waiting on it.
+func lockOf(dir string) *flock.Flock {
+	name, _, _ := strings.Cut(filepath.Base(dir), ".")
+	return flock.New(filepath.Join(dir, "..", "..", name+".lock"))
+}
+
+// evict removes all but the most recently used entries of shelf, and those that are in use.
 func evict(shelf string, keep int) error {
 	entries, err := os.ReadDir(shelf)
 	if err != nil {
@@ -72,7 +80,13 @@ func evict(shelf string, keep int) error {
 	}
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return used(b).Compare(used(a)) })
 	for _, entry := range entries[min(keep, len(entries)):] {
-		if err := os.RemoveAll(filepath.Join(shelf, entry.Name())); err != nil {
+		dir := filepath.Join(shelf, entry.Name())
+		lock := lockOf(dir)
+		isFree, err := lock.TryLock()
+		if isFree {
+			err = errors.Join(os.RemoveAll(dir), lock.Close())
+		}
+		if err != nil {
 			return err
 		}
 	}
