@@ -21,3 +21,5 @@ The manual said that a node can omit a `Repaid`, which read as if one of three c
 `TestOneNodeOfThreeChangesNoAnswerByOmittingLogs` passed before any change, for each of the six events that no total covers. A lone node is trusted, and could as well lie about the state that would expose it.
 
 Two of nine omitted `Offered` logs had raised no error in a test. They are the two logs of the one lot that lies in two chunks, and either says all that the other does. With both hidden, the index refuses the block.
+
+A second reading agrees. A majority that omits the same log is outside what three nodes promise, and one node of three is outvoted.
