@@ -31,9 +31,29 @@ type books struct {
 type item struct {
 	protocol.Entry
 	protocol.Position
-	previous *item
-	final    bool
-	finalAt  int // tick
+	// previous is the item before, and far an earlier one, by which any is reached in a logarithmic number of steps.
+	previous, far *item
+	final         bool
+	finalAt       int // tick
+}
+
+func (it *item) followedBy(entry protocol.Entry, position protocol.Position) *item {
+	next := &item{Entry: entry, Position: position, previous: it, far: it}
+	if far := it.far; far != nil && far.far != nil && it.Count-far.Count == far.Count-far.far.Count {
+		next.far = far.far
+	}
+	return next
+}
+
+func (it *item) extends(prefix *item) bool {
+	for it.Count > prefix.Count {
+		if it.far.Count >= prefix.Count {
+			it = it.far
+		} else {
+			it = it.previous
+		}
+	}
+	return it == prefix
 }
 
 // spend is what a delivery took from each cap.
@@ -103,6 +123,7 @@ func (o *oracle) enter(l *ledger, kept books, b *block) books {
 	kept.endings = nil
 	for lane, depth := range kept.depths { // No entry is final before those ahead of it.
 		kept.finalAt[lane] = max(kept.finalAt[lane], b.Number+depth-1)
+		kept.outbox[lane] = slices.Clip(kept.outbox[lane]) // Another branch may add to the same parent.
 	}
 	for _, r := range b.receipts {
 		var table []byte
@@ -133,13 +154,13 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 	switch log.Topics[0] {
 	case queuedEvent:
 		event := must.Get(vault.UnpackQueuedEvent(log))
-		lane := slices.Clip(kept.outbox[event.Lane])
+		lane := kept.outbox[event.Lane]
 		for _, entry := range entriesOf(event) {
 			o.lots.Attach(&entry)
 			last := lane[len(lane)-1]
 			position := last.Extend(entry)
 			if o.items[position.Hash] == nil {
-				o.items[position.Hash] = &item{Entry: entry, Position: position, previous: last}
+				o.items[position.Hash] = last.followedBy(entry, position)
 			}
 			if lane = append(lane, o.items[position.Hash]); entry.Kind == protocol.Refund {
 				effects = append(effects, effect{refunded, entry.Recipient, entry.Amount, entry.Detail})

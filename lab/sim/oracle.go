@@ -243,13 +243,6 @@ func (o *oracle) checkConsistent(s *signerHost, at folio, checkpoint protocol.Ch
 	}
 }
 
-func (it *item) extends(prefix *item) bool {
-	for it.Count > prefix.Count {
-		it = it.previous
-	}
-	return it == prefix
-}
-
 func (o *oracle) halted(s *signerHost, why error) {
 	o.w.reached("signer halted")
 	if !s.gullible && !o.undermined {

@@ -13,6 +13,9 @@ import (
 
 var plant = flag.Bool("plant", false, "build each planted bug, and run the sample against it")
 
+// planting lets a few bugs be tried at once. Most of each one's time goes on compiling and linking, which keep one core busy.
+var planting = make(chan struct{}, 4)
+
 type plantedBug struct {
 	name, file, right, wrong string
 	foundAs                  string // a pattern for the violation
@@ -201,6 +204,9 @@ func plantAll(t *testing.T, folder, test string, bugs []plantedBug) {
 			if !*plant {
 				return
 			}
+			t.Parallel()
+			planting <- struct{}{}
+			defer func() { <-planting }()
 
 			planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
 			replacement, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})

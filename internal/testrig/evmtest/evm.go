@@ -93,9 +93,19 @@ func (e EVM) hashAt(number uint64) common.Hash {
 
 // Apply runs a transaction as a block would, intrinsic gas included. It fails if no block could hold the transaction.
 func (e EVM) Apply(header ethrpc.Header, world *state.StateDB, tx Tx) (Receipt, error) {
+	defer world.Finalise(e.Rules.Rules(new(big.Int).SetUint64(header.Number), true, header.Time))
+	return e.execute(header, world, tx)
+}
+
+// Try is Apply, but leaves the state as it was.
+func (e EVM) Try(header ethrpc.Header, world *state.StateDB, tx Tx) (Receipt, error) {
+	defer world.RevertToSnapshot(world.Snapshot())
+	return e.execute(header, world, tx)
+}
+
+func (e EVM) execute(header ethrpc.Header, world *state.StateDB, tx Tx) (Receipt, error) {
 	evm, keeper := e.at(header, world)
 	defer evm.Release()
-	defer world.Finalise(evm.GetRules())
 	if tx.Effect != nil {
 		tx.Effect(world)
 		return Receipt{}, nil
