@@ -226,6 +226,7 @@ endif
 bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new
 	mv $(BINDINGS).new $(BINDINGS)
+	scripts/without-fills > lab/gas/without-fills.hex
 	go run -C lab ./gas > lab/gas/gas.json
 	go run -C lab ./gas -mix > lab/gas/mix.json
 
@@ -233,6 +234,7 @@ check-bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new
 	@cmp -s $(BINDINGS).new $(BINDINGS) || { echo "$(BINDINGS) is stale: run 'make bindings'"; exit 1; }
 	@rm $(BINDINGS).new
+	@scripts/without-fills | cmp -s - lab/gas/without-fills.hex || { echo "lab/gas/without-fills.hex is stale: run 'make bindings'"; exit 1; }
 
 sdk: sdk/dist/index.js
 

@@ -44,13 +44,10 @@ abstract contract Burning is Outbox {
     /// @dev Returns a bit for each of up to 256 payments that goes to a dead end.
     function _deadEndsIn(bytes memory payments) internal view returns (uint256 mask) {
         unchecked {
-            for (uint256 offset;;) {
-                offset = HotLoops.nextSuspects(payments, offset, LAST_BYTES, PRIOR_BYTES);
-                for (uint256 end = offset + 3 * PAYMENT_SIZE; offset < end; offset += PAYMENT_SIZE) {
-                    if (offset >= payments.length) return mask;
-                    if (LAST_BYTES >> (payments.load(offset) >> 96 & 255) & 1 == 0) continue;
-                    if (_isDeadEnd(payments.load(offset).recipient())) mask |= uint256(1) << offset / PAYMENT_SIZE;
-                }
+            for (uint256 offset;; offset += PAYMENT_SIZE) {
+                offset = HotLoops.nextSuspect(payments, offset, LAST_BYTES, PRIOR_BYTES);
+                if (offset >= payments.length) return mask;
+                if (_isDeadEnd(payments.load(offset).recipient())) mask |= uint256(1) << offset / PAYMENT_SIZE;
             }
         }
     }

@@ -37,6 +37,7 @@ abstract contract Settings is IGoverned, IOutbox, Outbox {
     /// @dev SECURITY: `count` transfers pay whole gwei and `count` marks. Two marks give one sum only if `count` times
     /// their difference is a multiple of a billion, and no transaction holds 100,000 transfers.
     function markFees() external timelocked {
+        if (INBOX.repairedAt() == 0) revert NeverRepaired();
         emit FeesMarked(++_feeMark);
     }
 

@@ -43,6 +43,17 @@ contract FillsTest is Fast {
         vm.assertEq(abi.encode(left, unpaid), abi.encode(0, 0));
     }
 
+    function testASenderFindsTheFirstLotWhoseFillIsNotYetTaken() public {
+        IFilling.Lot[] memory lots = toBob("a");
+        bytes32[] memory ids = new bytes32[](3);
+        ids[1] = idOf(lots[0]);
+        vm.assertEq(fills().firstFilled(ids), 3);
+        fillAs(filler, lots);
+        vm.assertEq(fills().firstFilled(ids), 1);
+        relayLots();
+        vm.assertEq(fills().firstFilled(ids), 3);
+    }
+
     function testIfNobodyFillsTheRecipientGetsTheWholeAmount() public {
         toBob("a");
         relayLots();

@@ -97,8 +97,7 @@ contract HotLoopsTest {
         vm.assertEq(buffer, net);
     }
 
-    /// @dev It may stop early, but never passes a payment that both filters have.
-    function testNextSuspects(uint256 seed, uint8 size) public pure {
+    function testNextSuspect(uint256 seed, uint8 size) public pure {
         bytes memory payments;
         uint256 first = type(uint256).max;
         for (uint256 i; i < size % 20; i++) {
@@ -106,9 +105,9 @@ contract HotLoopsTest {
             payments = abi.encodePacked(payments, uint160(seed & 0x0303), amountOf(seed));
             if (seed & 0x0303 == 0x0201 && first > i) first = i;
         }
-        uint256 found = HotLoops.nextSuspects(payments, 0, 1 << 1, 1 << 2);
-        if (first != type(uint256).max) vm.assertEq(found, first / 3 * 75);
-        else vm.assertGe(found + 75, payments.length, "it stopped for nothing");
+        uint256 found = HotLoops.nextSuspect(payments, 0, 1 << 1, 1 << 2);
+        if (first != type(uint256).max) vm.assertEq(found, first * 25);
+        else vm.assertGe(found, payments.length, "it stopped for nothing");
     }
 
     function testATrimmedBufferKeepsItsBytesAndSoDoesWhatFollows(bytes calldata data, uint8 spare, bool isLast)

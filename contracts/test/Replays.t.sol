@@ -2,7 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
-import {Authorization, Batch} from "../src/interfaces/Types.sol";
+import {Authorization, Batch, Terms} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Wire} from "./support/Wire.sol";
@@ -54,6 +54,55 @@ abstract contract ReplaysTest is OneEnd {
             vm.expectPartialRevert(IOutbox.WrongFee.selector);
             callAs(alice, address(end), kept[i]);
         }
+    }
+
+    function testAMarkOutlastsEveryChangeOfTheTerms(uint16 fee) public {
+        mend(emptyPlan(end));
+        for (uint256 mark = 1; mark <= 2; mark++) {
+            govern(end, abi.encodeCall(IOutbox.markFees, ()));
+            govern(end, abi.encodeCall(IOutbox.setTerms, terms(1, fee)));
+            uint256 due = uint256(fee) * 1 gwei + mark;
+            vm.deal(alice, 2 * due);
+            (bool isSent,) = sendWith(due - 1, sendCall(bob, UNIT, 0));
+            vm.assertFalse(isSent);
+            (isSent,) = sendWith(2 * due, sendManyCall(batchOf(0, units(2))));
+            vm.assertTrue(isSent);
+            vm.assertEq(end.feeFor(UNIT), due);
+        }
+    }
+
+    function testAMarkNeedsTheTimelockAndARepair() public {
+        bytes memory call = abi.encodeCall(IOutbox.markFees, ());
+        rejectsChange(address(end), call, err(IOutbox.NeverRepaired.selector));
+        mend(emptyPlan(end));
+        vm.prank(mallory);
+        (bool isMarked,) = address(end).call(call);
+        vm.assertFalse(isMarked);
+    }
+
+    function testASuccessorKeepsTheMark() public {
+        mend(emptyPlan(end));
+        giveNotice(end, abi.encodeCall(IOutbox.markFees, ()));
+        vm.expectEmit(address(end));
+        emit IOutbox.FeesMarked(1);
+        callAs(admin, address(end), abi.encodeCall(IOutbox.markFees, ()));
+        bool isAtVault = isVault(end);
+        move();
+        vm.assertEq(isAtVault ? vault.feeFor(UNIT) : minter.feeFor(UNIT), 1);
+    }
+
+    function testEachLanesFeeHas56Bits(uint8 lane) public {
+        Terms memory wanted = terms(1, 0);
+        wanted.feesGwei[lane % 3] = type(uint56).max;
+        govern(end, abi.encodeCall(IOutbox.setTerms, wanted));
+        vm.assertEq(abi.encode(end.terms()), abi.encode(wanted));
+        wanted.feesGwei[lane % 3]++;
+        rejectsChange(address(end), abi.encodeCall(IOutbox.setTerms, wanted), err(IOutbox.FeeOutOfRange.selector));
+    }
+
+    function sendWith(uint256 value, bytes memory call) private returns (bool, bytes memory) {
+        vm.prank(alice);
+        return address(end).call{value: value}(call);
     }
 
     function refuses(address caller, bytes memory call) private {

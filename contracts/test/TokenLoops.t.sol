@@ -45,6 +45,14 @@ contract TokenLoopsTest is Fixture, Circle {
         }
     }
 
+    /// forge-config: default.fuzz.runs = 32
+    function testSkipsAnyRunsUpToTheLastPayment(uint256 skip, uint8 from, uint8 to) public {
+        skip = skip >> from << to;
+        bytes memory payments = paymentsOf(8);
+        vm.assertEq(quick.mintMany(payments, skip), plain.mintMany(payments, skip));
+        assertAlike();
+    }
+
     function testAWindowAtItsLastNumberTakesNoMore() public {
         quick.mintMany(Wire.payment(holder(0), 5), 0);
         quick.setWindow(holder(0), IMint.Window(type(uint32).max, 1, 7));

@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	_ "embed"
 	"fmt"
 	"math/big"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -42,6 +44,11 @@ var (
 	deployment = evmtest.Deployment(user, ashgroveID, brindleID)
 )
 
+// mintsWithoutFills is the creation code that scripts/without-fills prints.
+//
+//go:embed without-fills.hex
+var mintsWithoutFills string
+
 // end is one end of the bridge, alone on a ledger where one user sends one transaction a block. It holds the signers'
 // keys, and so needs no source. After its first failure it does nothing, so that a script checks err once, at the end.
 type end struct {
@@ -65,8 +72,8 @@ type setting struct {
 	mintsUSDC bool
 	// release deploys the bridge, unless it is empty.
 	release bridge.Release
-	// hasFewestParts gives the ends no module but that of deliveries, which `trestle deploy` never does.
-	hasFewestParts bool
+	// lacksFills gives the Minter a module of deliveries from which the code for fills has been cut.
+	lacksFills bool
 }
 
 func (s setting) String() string {
@@ -94,10 +101,8 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 		e.Rules.AmsterdamTime, e.txGas = new(uint64), blockGas
 	}
 	deployment := evmtest.AsReleased(deployment, s.release)
-	if s.hasFewestParts {
-		for _, end := range []*protocol.End{&deployment.Ashgrove, &deployment.Brindle} {
-			end.Modules, end.Rows, end.Fills, end.Forwarder = end.Modules[:1], common.Address{}, common.Address{}, common.Address{}
-		}
+	if s.lacksFills {
+		e.OtherCode = map[string][]byte{"Mints": common.FromHex(strings.TrimSpace(mintsWithoutFills))}
 	}
 	if s.usdc != nil {
 		var txs []thirdparty.Tx

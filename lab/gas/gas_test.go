@@ -66,7 +66,7 @@ func TestTheMixIsWithinItsTargetsAndCommitted(t *testing.T) {
 	got, err := measureMixes(thirdparty.ForTest(t))
 	must.NoError(t, err)
 	for _, row := range mixSteps {
-		if gas := got[setting{}.String()].sum(row.step); row.target != 0 && gas > row.target+row.miss {
+		if gas := got[setting{}.String()].sum(row.step); row.target != 0 && gas > row.target {
 			t.Errorf("%s costs %d gas, and its target is %d", row.name, gas, row.target)
 		}
 	}

@@ -34,18 +34,21 @@ var collector = holder(-1_000_000)
 // measureMix takes each figure once the bridge has carried the same before.
 func (s setting) measureMix() (figures, error) {
 	moved, bare := s, s
-	moved.release, bare.hasFewestParts = bridge.Release47ddc915, true
+	moved.release, bare.lacksFills = bridge.Release47ddc915, true
 	f, old, fresh, vault := figures{}, moved.usedEnd(protocol.Deposits), s.usedEnd(protocol.Deposits), moved.usedEnd(protocol.Payouts)
-	fewest := bare.usedEnd(protocol.Deposits)
+	plain := bare.usedEnd(protocol.Deposits)
 	old.move()
 	vault.move()
 	cedar := vault.addRoute()
 
 	customers := old.priceMints(f, "moved_mint")
 	old.priceBurns(f, "moved_burn", customers)
-	fresh.priceBurns(f, "new_burn", fresh.priceMints(f, "new_mint"))
-	fewest.priceMints(f, "fewest_mint")
-	f["added_to_mint"] = f["new_mint"] - min(f["new_mint"], f["fewest_mint"])
+	newCustomers := fresh.priceMints(f, "new_mint")
+	plain.priceMints(f, "bare_mint")
+	f["single_mint"], f["bare_single_mint"] = fresh.credit(fresh.entries(100)), plain.credit(plain.entries(100))
+	fresh.priceBurns(f, "new_burn", newCustomers)
+	f["added_to_mint"] = f["new_mint"] - min(f["new_mint"], f["bare_mint"])
+	f["added_to_single_mint"] = f["single_mint"] - min(f["single_mint"], f["bare_single_mint"])
 	old.priceOrders(f, customers)
 	old.priceFills(f, customers)
 	vault.priceDeposits(f)
@@ -54,7 +57,7 @@ func (s setting) measureMix() (figures, error) {
 	vault.priceOnward(f, cedar)
 	old.priceRows(f, "burn_row")
 	vault.priceRows(f, "deposit_row")
-	return f, cmp.Or(old.err, fresh.err, fewest.err, vault.err)
+	return f, cmp.Or(old.err, fresh.err, plain.err, vault.err)
 }
 
 // traffic draws the same transfers in every run.

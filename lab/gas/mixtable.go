@@ -12,24 +12,23 @@ import (
 var mixSteps = []struct {
 	step
 	target uint64
-	// miss is how far over its target the figure is known to be. journal/new-ends.md says why.
-	miss uint64
 }{
-	{stepOf("Mint and signed burn, on a bridge that has moved", "moved_mint", "moved_burn"), 23_000, 0},
-	{stepOf("The same on a new bridge", "new_mint", "new_burn"), 21_500, 160},
-	{stepOf("Deposit and release, with no tags on Ashgrove", "deposit", "release"), 1_500, 0},
-	{stepOf("A batched fill and its repayment", "fill", "repayment"), 10_500, 0},
-	{stepOf("What the optional parts add to other mints", "added_to_mint"), 20, 0},
-	{stepOf("An onward transfer on Ashgrove, among 1,500 with their own refund addresses", "onward"), 6_000, 0},
-	{stepOf("The same among 100", "onward_few"), 0, 0},
-	{stepOf("The same alone", "onward_alone"), 0, 0},
-	{stepOf("Fast deposit, among 1,500", "deposit_fast"), 0, 0},
-	{stepOf("Signed burn with a fee, among 500", "burn_with_fee"), 0, 0},
-	{stepOf("Signed onward burn, among 500", "burn_onward"), 0, 0},
-	{stepOf("Signed burn, among 100 of one owner", "burn_busy"), 0, 0},
-	{stepOf("Signed deposit with a fee, among 100", "deposit_with_fee"), 0, 0},
-	{stepOf("A payroll's row as a deposit, among 200", "deposit_row"), 0, 0},
-	{stepOf("A payroll's row as a burn, among 200", "burn_row"), 0, 0},
+	{stepOf("Mint and signed burn, on a bridge that has moved", "moved_mint", "moved_burn"), 23_000},
+	{stepOf("The same on a new bridge", "new_mint", "new_burn"), 21_500},
+	{stepOf("Deposit and release, with no tags on Ashgrove", "deposit", "release"), 1_500},
+	{stepOf("A batched fill and its repayment", "fill", "repayment"), 10_500},
+	{stepOf("What fills add to other mints", "added_to_mint"), 20},
+	{stepOf("The same among 100 separate deposits", "added_to_single_mint"), 20},
+	{stepOf("An onward transfer on Ashgrove, among 1,500 with their own refund addresses", "onward"), 6_000},
+	{stepOf("The same among 100", "onward_few"), 0},
+	{stepOf("The same alone", "onward_alone"), 0},
+	{stepOf("Fast deposit, among 1,500", "deposit_fast"), 0},
+	{stepOf("Signed burn with a fee, among 500", "burn_with_fee"), 0},
+	{stepOf("Signed onward burn, among 500", "burn_onward"), 0},
+	{stepOf("Signed burn, among 100 of one owner", "burn_busy"), 0},
+	{stepOf("Signed deposit with a fee, among 100", "deposit_with_fee"), 0},
+	{stepOf("A payroll's row as a deposit, among 200", "deposit_row"), 0},
+	{stepOf("A payroll's row as a burn, among 200", "burn_row"), 0},
 }
 
 // measureMixes returns the figures of each setting, by its name.

@@ -48,6 +48,7 @@ interface IOutbox {
     error BadFeeRecipient();
     /// @dev A fee in gwei must fit 56 bits.
     error FeeOutOfRange();
+    error NeverRepaired();
     error BadConfirmations();
     error ConfirmationsChangedRecently(uint64 changedAt);
 
@@ -56,6 +57,7 @@ interface IOutbox {
 
     /// @notice Timelocked. Adds a wei to the *mark*, which every fee has on top of its whole gwei, whatever the terms are
     /// or become. So no transaction that paid its fees before this call can pay them after it. A successor keeps the mark.
+    /// It needs a repair first, so a reader that sees none knows that the mark is zero.
     function markFees() external;
 
     /// @notice Timelocked. The new confirmations apply to the entries of later blocks. A second change is refused

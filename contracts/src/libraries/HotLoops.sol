@@ -247,22 +247,30 @@ library HotLoops {
         }
     }
 
-    /// @dev Returns the offset of the first three payments from `offset` on of which one may pass both filters of
-    /// `foldPayments`, or else an offset that is not below their length.
-    function nextSuspects(bytes memory payments, uint256 offset, uint256 lastBytes, uint256 priorBytes)
+    /// @dev Returns the offset of the first payment from `offset` on that passes both filters of `foldPayments`, or else
+    /// an offset that is not below their length.
+    function nextSuspect(bytes memory payments, uint256 offset, uint256 lastBytes, uint256 priorBytes)
         internal
         pure
         returns (uint256 found)
     {
         assembly ("memory-safe") {
+            // It tests six at a time, and one word has the last two bytes of two recipients.
             function run(p, end, last, prior) -> stoppedAt {
-                for {} 1 { p := add(p, 75) } {
+                for {} 1 { p := add(p, 150) } {
                     let two := mload(p)
                     let hits := and(shr(byte(0, two), prior), shr(byte(1, two), last))
                     hits := or(hits, and(shr(byte(25, two), prior), shr(byte(26, two), last)))
                     two := mload(add(p, 50))
                     hits := or(hits, and(shr(byte(0, two), prior), shr(byte(1, two), last)))
-                    if or(and(hits, 1), gt(p, end)) {
+                    hits := or(hits, and(shr(byte(25, two), prior), shr(byte(26, two), last)))
+                    two := mload(add(p, 100))
+                    hits := or(hits, and(shr(byte(0, two), prior), shr(byte(1, two), last)))
+                    hits := or(hits, and(shr(byte(25, two), prior), shr(byte(26, two), last)))
+                    if or(and(hits, 1), gt(p, end)) { break }
+                }
+                for {} 1 { p := add(p, PAYMENT_SIZE) } {
+                    if or(and(and(shr(byte(0, mload(p)), prior), shr(byte(1, mload(p)), last)), 1), gt(p, end)) {
                         stoppedAt := p
                         leave
                     }

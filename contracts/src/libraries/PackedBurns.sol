@@ -61,37 +61,53 @@ library PackedBurns {
         (common.prefix, common.domain) = (0x1901, TypedData.domain(address(this)));
         found = new uint256[](orders.length / PACKED_SIZE);
         assembly ("memory-safe") {
-            function run(p, end, out, rows) {
+            // `rows` and `lastRow` are where the first and the last recipient are.
+            function run(p, end, out, rows, lastRow, sBits, least, spread) {
                 for {} 1 { p := add(p, PACKED_SIZE) } {
-                    if eq(p, end) { leave }
-                    // A field is copied to the end of its word, whose other bytes never change.
-                    calldatacopy(add(AT, 155), p, 5)
+                    let word := calldataload(p)
+                    let row := add(rows, and(shr(187, word), 0x1fffffe0))
+                    if or(eq(p, end), gt(row, lastRow)) {
+                        if lt(p, end) { revert(0, 0) }
+                        leave
+                    }
+                    row := mload(row)
+                    mstore(add(AT, 108), row)
+                    mstore(add(AT, 128), shr(216, word))
+                    row := or(iszero(row), gt(sub(shr(216, word), least), spread))
+                    // The number is the end of the reference, whose other bytes never change.
                     calldatacopy(add(AT, 316), add(p, 8), 4)
-                    calldatacopy(add(AT, 347), add(p, 12), 5)
-                    calldatacopy(add(AT, 187), add(p, 17), 5)
-                    let low := shr(160, calldataload(p))
-                    let row := and(shr(32, low), 0xffffff)
-                    if iszero(lt(row, mload(rows))) { revert(0, 0) }
-                    row := shr(96, mload(add(add(rows, 32), shl(5, row))))
-                    mstore(add(AT, 96), row)
-                    let isBad := or(iszero(row), gt(sub(shr(56, low), mload(add(AT, 608))), mload(add(AT, 640))))
+                    mstore(add(AT, 160), and(shr(80, word), 0xffffffffff))
+                    let s := and(shr(120, word), 0xffffffffff)
+                    mstore(add(AT, 320), s)
+                    row := gt(gt(s, timestamp()), row)
 
                     mstore(add(AT, 448), keccak256(AT, 384))
                     mstore(add(AT, 480), keccak256(add(AT, 414), 66))
-                    row := calldataload(add(p, 54))
-                    mstore(add(AT, 512), add(27, shr(255, row)))
                     mstore(add(AT, 544), calldataload(add(p, 22)))
-                    mstore(add(AT, 576), shr(1, shl(1, row)))
+                    s := calldataload(add(p, 54))
+                    mstore(add(AT, 512), add(27, shr(255, s)))
+                    mstore(add(AT, 576), and(s, sBits))
                     // It fails only for want of gas, and then leaves too little to go on.
                     pop(staticcall(gas(), 1, add(AT, 480), 128, 0, 32))
 
-                    row := and(gt(gt(mload(add(AT, 320)), timestamp()), isBad), shr(5, returndatasize()))
+                    row := and(row, shr(5, returndatasize()))
                     out := add(out, 32)
-                    mstore(out, mul(or(shl(96, mload(0)), low), row))
+                    mstore(out, mul(or(shl(96, mload(0)), shr(160, word)), row))
                 }
             }
             if iszero(eq(common, AT)) { revert(0, 0) }
-            run(orders.offset, add(orders.offset, mul(mload(found), PACKED_SIZE)), found, recipients)
+            let size := mul(mload(found), PACKED_SIZE)
+            let last := add(recipients, shl(5, mload(recipients)))
+            run(
+                orders.offset,
+                add(orders.offset, size),
+                found,
+                add(recipients, 32),
+                last,
+                shr(1, not(0)),
+                mload(add(AT, 608)),
+                mload(add(AT, 640))
+            )
         }
     }
 }

@@ -35,6 +35,19 @@ library Words {
         }
     }
 
+    function freeMemory() internal pure returns (uint256 free) {
+        assembly ("memory-safe") {
+            free := mload(0x40)
+        }
+    }
+
+    /// @dev Gives back all that was allocated since `freeMemory`. The caller must use none of it again.
+    function release(uint256 free) internal pure {
+        assembly ("memory-safe") {
+            mstore(0x40, free)
+        }
+    }
+
     /// @dev The caller must keep within `data`.
     function slice(bytes calldata data, uint256 offset, uint256 size) internal pure returns (bytes calldata part) {
         assembly ("memory-safe") {

@@ -42,11 +42,8 @@ contract BackedToken is ERC20Permit, Mint {
         _supply -= uint96(sum);
         // Solidity would encode the answer a word at a time.
         assembly ("memory-safe") {
-            let answer := mload(0x40)
-            let size := shl(5, add(mload(usedBefore), 1))
-            mstore(answer, 32)
-            mcopy(add(answer, 32), usedBefore, size)
-            return(answer, add(size, 32))
+            mstore(sub(usedBefore, 32), 32)
+            return(sub(usedBefore, 32), shl(5, add(mload(usedBefore), 2)))
         }
     }
 

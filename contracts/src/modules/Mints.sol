@@ -122,6 +122,7 @@ contract Mints is Burning, Expiry, Module {
     /// @dev SECURITY: the choice between a mint and a refund rests on this ledger's state alone. No failure is caught,
     /// so running out of gas reverts the delivery and cannot turn a mint into a skip.
     function _settle(Chunk memory chunk, uint256[] memory) internal override returns (uint256 uncredited) {
+        uint256 free = Words.freeMemory();
         Sorted memory sorted = _sort(chunk);
         _repay(chunk, sorted);
 
@@ -132,6 +133,7 @@ contract Mints is Burning, Expiry, Module {
         }
         uncredited &= ~chunk.voided;
         _refundAll(chunk, uncredited, sorted.expired);
+        Words.release(free);
     }
 
     /// @dev Gathers a chunk's payments, finds the expired ones, and takes the fills.

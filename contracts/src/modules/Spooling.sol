@@ -92,16 +92,16 @@ abstract contract Spooling is Outbox {
                 mstore(kept, mload(p))
                 mstore(add(kept, gap), mload(add(p, gap)))
             }
-            // `limit` and `sum` have amounts where a debit has.
+            // `limit` and `sum` have amounts where a debit has. A `usedBefore` fits below those, unless it is `NOT_REDEEMED`.
             function run(p, end, gap, limit, size, s, m, rows, out, note) -> sum {
                 for {} 1 { p := add(p, 32) } {
-                    if eq(p, end) {
-                        mstore(0, out)
-                        mstore(32, note)
-                        leave
-                    }
                     let word := and(mload(p), 0xffffffffff00000000000000)
-                    if or(gt(word, limit), shr(40, mload(add(p, gap)))) {
+                    if or(eq(p, end), gt(or(word, mload(add(p, gap))), limit)) {
+                        if iszero(lt(p, end)) {
+                            mstore(0, out)
+                            mstore(32, note)
+                            leave
+                        }
                         keep(s, p, gap)
                         continue
                     }
@@ -140,7 +140,7 @@ abstract contract Spooling is Outbox {
                 mstore(mload(add(s, 128)), sub(mload(0), add(mload(add(s, 128)), 32)))
                 mstore(mload(add(s, 160)), sub(mload(32), add(mload(add(s, 160)), 32)))
             }
-            gather(spool, from, to, shl(56, most), senderSize)
+            gather(spool, from, to, or(shl(56, most), 0xffffffffff), senderSize)
         }
     }
 }

@@ -66,6 +66,9 @@ func (c *Chain) Deploy(route protocol.Leg, deployer, issuer common.Address, sett
 		}
 		genesis.State.SetNonce(deployer, layout.Nonce+uint64(slices.Index(layout.Parts, part)), 0)
 		creation := settings.Creation(part, layout, route).By(c.Release)
+		if code := c.OtherCode[creation.Name]; code != nil {
+			creation.Code = code
+		}
 		if err := apply(Creation(deployer, creation.Input())); err != nil {
 			return fmt.Errorf("the %s's constructor refused its settings: %w", creation.Name, err)
 		}

@@ -36,6 +36,8 @@ type Chain struct {
 	MinTip int64
 	// ExtraGas is charged to each signed transaction before it runs, as a rollup charges for data.
 	ExtraGas uint64
+	// OtherCode has creation code, by a contract's name, that Deploy uses in place of the compiled one.
+	OtherCode map[string][]byte
 	// Finalized is the block that nodes report for both tags. Only the caller moves it.
 	Finalized uint64
 
