@@ -10,6 +10,7 @@ const (
 	InvalidRequest      Code = "invalid_request"      // 400
 	InvalidSignature    Code = "invalid_signature"    // 400
 	OrderExpired        Code = "order_expired"        // 400
+	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the Quote
 	Unauthorized        Code = "unauthorized"         // 401
 	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope
 	LimitExceeded       Code = "limit_exceeded"       // 403
@@ -39,7 +40,7 @@ var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
 // Error is a gateway's refusal.
 type Error struct {
 	Status  int    `json:"status"` // the HTTP status
-	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,already_decided,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,refusal_pending,needs_recovery"`
+	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,fee_too_low,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,already_decided,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,refusal_pending,needs_recovery"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
 	Repeat  bool   `json:"repeat,omitempty" doc:"The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key."`

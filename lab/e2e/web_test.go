@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/scenario"
@@ -33,6 +36,9 @@ func TestTheWebAppWithWalletsASponsorAndAnExplorer(t *testing.T) {
 		"mistyped hash", "one of a batch", "long sums", "refund that is owed",
 	}, env...)
 
+	w.addToGateway("[fees.payouts]\nfixed = \"0.50\"\nshare_bps = 100\n")
+	w.playScenes("web/test/sponsored.ts", []string{"redeeming for a fee"}, env...)
+
 	w.must(w.net.Transact(t.Context(), network.IssuerKey, protocol.Ashgrove, deployed.Ashgrove.Token, bindings.NewDollarToken().PackPause()))
 	w.playScenes(walletScenes, []string{"issuer's pause"}, env...)
 }
@@ -58,4 +64,13 @@ func TestTheWebAppStaysTrueThroughMishaps(t *testing.T) {
 		"payment that ends on another page", "searches as people make them", "invisible characters", "tap on a row",
 		"instant payment", "retry of an old payment", "pause during the prompt", "refusal that a resume lifts",
 	}, "CHROMIUM="+chromium, "ADMIN="+admin.URL, "API_KEY="+w.net.APIKey)
+}
+
+// addToGateway restarts the one replica with more tables in its file.
+func (w *world) addToGateway(tables string) {
+	replicas := w.net.WithRole(network.Gateway)
+	file := w.net.ConfigFile(replicas[0])
+	w.must(os.WriteFile(file, fmt.Appendf(nil, "%s\n%s", must.Get(os.ReadFile(file)), tables), 0o600))
+	w.must(w.net.Process(replicas[0].Name).Restart())
+	w.must(w.net.AwaitReady(w.ctx, replicas, func(string) {}))
 }

@@ -2,7 +2,7 @@
 import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/gateway.ts'
 import { describe, RefusedError, TrestleError } from './model/errors.ts'
-import { isFull, lifetimeOf, offerOf } from './model/terms.ts'
+import { isFull, lifetimeOf, offerOf, type Terms } from './model/terms.ts'
 import type { Authorization } from './paying/authorization.ts'
 import { type Abortable, nextTick } from './plumbing/poll.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
@@ -178,6 +178,12 @@ export class Gateway {
     return this.#call((to) => this.#client.GET('/v1/account', { ...to, params: { query: { route: this.#route } } }), options)
   }
 
+  /** Returns the fee that a customer's order must offer. Give the order its `fee`, and its `fee_to` as `feeTo`. */
+  quote({ direction, amount }: Pick<Terms, 'direction' | 'amount'>, options: Abortable = {}): Promise<GatewaySchemas['Quote']> {
+    const params = { query: { route: this.#route, direction, amount } }
+    return this.#call((to) => this.#client.GET('/v1/quote', { ...to, params }), options)
+  }
+
   /** Returns the sums of a period: payments by kind, gas, and the treasury's balances. */
   statement(period: Period, { signal }: Abortable = {}): Promise<GatewaySchemas['Statement']> {
     const params = periodParams(period, this.#route)
@@ -258,6 +264,7 @@ type Answer<Body> = { data?: Body; error?: unknown; response: Response }
 /** Converts what `authorize` returns to the `order` of a {@link PaymentRequest}. */
 export function gatewayOrder({
   order,
+  form,
   validBefore,
   tokenSignature,
   from,
@@ -270,8 +277,8 @@ export function gatewayOrder({
   const [lifetime, offer] = [lifetimeOf(order), offerOf(order)]
   return {
     ...{ direction, to, amount, reference, numbered, from, bridge, batches, signature },
-    ...(isFull(order) && {
-      form: 'full',
+    ...((form || isFull(order)) && {
+      form: form ?? 'full',
       onward,
       last_chain_id: lastChainId,
       refund_to: refundTo,

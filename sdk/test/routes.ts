@@ -196,6 +196,14 @@ async function throughTheGateway() {
       ['brindle', 'fast', 'succeeded'],
     ],
   )
+
+  await pay(cedar, { account, order: deposit({ to: account.address, amount: '5.25', reference: 'to send on' }) })
+  const [numbered, feeTo] = [{ series: 'window', number: 1 }, (await gateway.account()).treasury as Address]
+  const onward = burn({ to: stranger(), amount: '5', numbered, onward: 'brindle', fee: '0.25', feeTo })
+  const packed = gatewayOrder(await authorize(cedar, { account, order: onward }))
+  const arrived = await gateway.wait((await gateway.create({ idempotency_key: 'onward', order: packed })).id)
+  assert.deepEqual([packed.form, arrived.status, arrived.onward, arrived.fee_paid], ['packed', 'succeeded', 'brindle', '0.25'])
+  assert.equal(await held(brindle, onward.to), '5')
 }
 
 /** A run dies with its deposit in the mempool, and the next sends the same text on another route. */

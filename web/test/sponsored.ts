@@ -45,6 +45,30 @@ await play({
     assert.equal(await (await order).headerValue('Authorization'), null)
   },
 
+  // The gateway now takes $0.50 and 1% of a burn.
+  async 'redeeming for a fee'() {
+    const customer = await newCustomer('30.80')
+    const wallet = await openForm(customer)
+    const { page } = wallet
+    await send(page, '30.80', '')
+    await see(page, '$30.80 has arrived on Brindle')
+    await page.goto(`${api}/#/redeem`)
+    await click(page, 'Switch wallet to Brindle')
+    await see(page, '$0.50 and 1%, with no gas')
+    await page.getByLabel('Amount').fill('30.50')
+    await see(page, 'With the fee of $0.805, that is more than your balance of $30.80.')
+    const signatures = wallet.count('eth_signTypedData_v4')
+    await click(page, 'Max')
+    await see(page, '$0.80, with no gas')
+    await checkAccessible(page)
+    assert.equal(wallet.count('eth_signTypedData_v4'), signatures)
+    const [order] = await Promise.all([nextOrder(page), click(page, 'Redeem $30.00')])
+    await see(page, '$30.00 has arrived on Ashgrove')
+    assert.deepEqual([order.postDataJSON().fee, wallet.count('eth_sendTransaction')], ['0.8', 0])
+    await page.goto(`${api}/#/redeem`)
+    await see(page, 'You have $0.00')
+  },
+
   // The gateway takes the order. The page hears of that from nobody, and is reloaded.
   async 'lost answer'() {
     const [wallet, spent] = [await openForm(), await spending(visitor)]

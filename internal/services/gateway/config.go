@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/keys"
@@ -46,6 +47,8 @@ type Config struct {
 	Retention service.Duration `toml:"retention"`
 	// PublicOrders, if set, has the gateway sponsor orders that come without an API key.
 	PublicOrders *intake.PublicOrders `toml:"public_orders,omitempty"`
+	// Fees is what customers' orders must pay, on each route that has no schedule of its own.
+	Fees *payments.FeeSchedule `toml:"fees,omitempty"`
 	// StatementRetention is how long the sums, the gas and the balances of statements are kept.
 	StatementRetention service.Duration `toml:"statement_retention"`
 

@@ -8,10 +8,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/configfile"
 	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/protocol"
 )
 
@@ -22,6 +24,8 @@ type RouteConfig struct {
 	Float      protocol.Amount `toml:"float,omitempty"`
 	Key        keys.Config     `toml:"key,omitempty"`         // the treasury's
 	SponsorKey keys.Config     `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
+	// Fees takes the place of the file's [fees].
+	Fees *payments.FeeSchedule `toml:"fees,omitempty"`
 }
 
 func (r *RouteConfig) files() []*string { return append(r.Key.Files(), r.SponsorKey.Files()...) }
@@ -45,7 +49,10 @@ func (c Config) Served(network protocol.Network) ([]Route, error) {
 	routes := make([]Route, len(served))
 	for i, one := range served {
 		routes[i] = Route{one.Route, one.Table}
-		routes[i].Key = treasuries[i]
+		routes[i].Key, routes[i].Fees = treasuries[i], cmp.Or(one.Table.Fees, c.Fees, new(payments.FeeSchedule))
+		if err := intake.CheckFees(one.Route, *routes[i].Fees); err != nil {
+			return nil, fmt.Errorf("the fees of the route %s: %w", one.Name, err)
+		}
 	}
 	hasSponsor := c.SponsorKey != keys.Config{}
 	switch first := &routes[0]; {
@@ -63,6 +70,7 @@ func (c Config) Served(network protocol.Network) ([]Route, error) {
 type OpenRoute struct {
 	protocol.Route
 	Float           protocol.Amount
+	Fees            payments.FeeSchedule
 	Key, SponsorKey client.Key
 	Bridge          *sending.Client
 }
@@ -117,7 +125,7 @@ func (c Config) Open(only string, trouble func(error)) (protocol.Network, []Open
 }
 
 func (r Route) unlock() (opened OpenRoute, err error) {
-	opened = OpenRoute{Route: r.Route, Float: r.Float}
+	opened = OpenRoute{Route: r.Route, Float: r.Float, Fees: *r.Fees}
 	if opened.Key, err = keys.Open(r.Key); err != nil {
 		return opened, fmt.Errorf("the key of %s: %w", r.Name, err)
 	}

@@ -80,7 +80,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 		db.ConfirmClock(ashgrove, brindle)
 	}
 	route := &intake.Route{
-		Route: w.Route, Store: db, Books: books, Treasury: own.address, Sponsor: w.SponsorKey.Address(), Float: w.Float,
+		Route: w.Route, Store: db, Books: books, Treasury: own.address, Sponsor: w.SponsorKey.Address(), Float: w.Float, Fees: w.Fees,
 		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
 	}
 	w.exportBacklog(route)

@@ -6,7 +6,7 @@ import { UnconfirmedError } from '../model/errors.ts'
 import { type Order, totalOf, validate } from '../model/order.ts'
 import { isFull, lastChainOf } from '../model/terms.ts'
 import { admit } from '../paying/admit.ts'
-import { type Authorization, typedOrder } from '../paying/authorization.ts'
+import { type Authorization, suitsPacking, typedOrder } from '../paying/authorization.ts'
 import { refuseIfPaidElsewhere } from '../paying/elsewhere.ts'
 import { fundsOf, needsAllowance } from '../paying/funds.ts'
 import { resultOf } from '../paying/instant.ts'
@@ -14,9 +14,10 @@ import { admitOnward } from '../paying/onward.ts'
 import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
+import { featuresOf } from '../reading/features.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { checkChain, repairMarkOf, statusOf } from '../reading/ledger.ts'
-import { addressOf, isByKey, type Signer, sign } from '../transactions/account.ts'
+import { accountOf, addressOf, isByKey, type Signer, sign } from '../transactions/account.ts'
 import { checkAtHead, contested } from '../transactions/transact.ts'
 import { reading } from './abortable.ts'
 
@@ -75,6 +76,10 @@ export const authorize = reading(
       )
     }
     authorization.batches = toHex(BigInt(authorization.batches) ^ (await repairMarkOf(source, head)), { size: 32 })
+    // A wallet's account may be a contract, which cannot sign the packed form.
+    if (accountOf(account).type === 'local' && suitsPacking(authorization) && (await featuresOf(source, head)).hasOrders) {
+      authorization.form = 'packed'
+    }
     const typed = typedOrder(trestle.deployment, authorization)
     authorization.signature = await sign(source, account, typed)
     // A wallet does not say that its account is a contract, but its signature does.

@@ -35,8 +35,8 @@ export const submitBatch = sending(
       const groups: Promise<[Item, Outcome][]>[] = []
       for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
         const all = items.filter(({ lookup }) => lookup.source === source)
-        for (const carrier of new Set(carriers)) {
-          const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
+        for (const carrier of new Map(carriers.map((each) => [each.name, each])).values()) {
+          const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i]?.name === carrier.name)
           for (const group of inGroups(alike, carrier.capacity(source)))
             groups.push(submitGroup(trestle, payer, source, carrier, group, all))
         }

@@ -140,6 +140,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/quote": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The fee that a customer's order must offer */
+        get: operations["getQuote"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/statement": {
         parameters: {
             query?: never;
@@ -350,7 +367,7 @@ export interface components {
         };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "already_decided" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "refusal_pending" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "fee_too_low" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "already_decided" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "refusal_pending" | "needs_recovery";
             field?: string;
             message: string;
             /** @description The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key. */
@@ -370,6 +387,18 @@ export interface components {
         };
         Failure: {
             error: components["schemas"]["Error"];
+        };
+        FeeRate: {
+            fixed: string;
+            /**
+             * Format: int32
+             * @description Ten-thousandths of the amount, rounded down to a millionth of a dollar.
+             */
+            share_bps: number;
+        };
+        FeeSchedule: {
+            deposits: components["schemas"]["FeeRate"];
+            payouts: components["schemas"]["FeeRate"];
         };
         Fill: {
             fee: string;
@@ -541,6 +570,11 @@ export interface components {
         };
         PublicTerms: {
             directions: ("deposits" | "payouts")[];
+            /** @description Whom an order with a fee must name. */
+            fee_to: Hex;
+            fees: components["schemas"]["FeeSchedule"];
+            /** @description The routes to which a payout may go on. */
+            onward: string[];
         };
         Queue: {
             amount: string;
@@ -549,6 +583,19 @@ export interface components {
             /** @enum {string} */
             name: "deposits" | "burns" | "instant" | "sponsored_deposits" | "sponsored_burns";
             waiting?: components["schemas"]["Reason"];
+        };
+        Quote: {
+            /** @description What the recipient is paid. */
+            amount: string;
+            /** @enum {string} */
+            direction: "deposits" | "payouts";
+            fee: string;
+            /** @description The treasury. Absent if there is no fee. */
+            fee_to?: Hex;
+            rate: components["schemas"]["FeeRate"];
+            route: string;
+            /** @description What the order takes from its sender. */
+            total: string;
         };
         Reason: {
             code: string;
@@ -998,7 +1045,10 @@ export interface operations {
     };
     getPublicTerms: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The route's name. Without it, the network's first. */
+                route?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1054,6 +1104,50 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["PublicProgress"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    getQuote: {
+        parameters: {
+            query: {
+                /** @description The default is the network's first. */
+                route?: string;
+                direction: "deposits" | "payouts";
+                /** @description In dollars, such as 12.50. */
+                amount: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Quote"];
                 };
             };
             /** @description The request may or may not have been carried out. Repeat it, at any replica. */

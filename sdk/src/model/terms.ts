@@ -76,7 +76,7 @@ export function validateExtras(route: RouteIn, terms: Terms): void {
     [refundTo && !onward, 'Only an onward transfer has a refund address.'],
     [submitter && isDeposit, 'Only a burn can name its submitter.'],
     [submitter !== undefined && !isAddress(submitter), `The submitter "${submitter}" is not an address.`],
-    [fee !== undefined && !feeTo, 'The order has a fee, and names nobody to collect it.'],
+    [toUnits(fee ?? '0') > 0n && !feeTo, 'The order has a fee, and names nobody to collect it.'],
     [toUnits(fee ?? '0') > maxUnits, `The fee is over ${fromUnits(maxUnits)}.`],
   ]
   const [, problem] = problems.find(([isWrong]) => isWrong) ?? []

@@ -1,4 +1,4 @@
-// A signed order, and the two forms in which the contracts see it.
+// A signed order, and the forms in which the contracts see it.
 import {
   type Address,
   encodeFunctionData,
@@ -15,7 +15,7 @@ import { minterAbi, minterModulesAbi, vaultAbi, vaultModulesAbi } from '../gener
 import { toUnits } from '../model/amount.ts'
 import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
 import type { RouteIn } from '../model/network.ts'
-import { asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
+import { asDeposit, type Order, refOfOrder, validate, windowNumberOf } from '../model/order.ts'
 import { isFull, lastChainOf, offerOf } from '../model/terms.ts'
 import { type Head, refuseWith } from '../reading/head.ts'
 import { isByKey } from '../transactions/account.ts'
@@ -24,6 +24,8 @@ import { spareGasOf } from './groups.ts'
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
 export type Authorization = {
   order: Order
+  /** A packed burn is signed with zero as its owner, which means the key that signed. It costs the least gas. */
+  form?: 'packed'
   from: Address
   /** The end that it is signed for. A move of the bridge makes it void. */
   bridge: Address
@@ -89,7 +91,7 @@ const types = {
 } as const
 
 /** The fields of every type that an order of its direction can have. Each type and each call takes those that it names. */
-function fieldsOf(deployment: RouteIn, order: Order) {
+export function fieldsOf(deployment: RouteIn, order: Order) {
   const [offer, { fee = '0', feeTo = zeroAddress, refundTo = zeroAddress, submitter = zeroAddress }] = [offerOf(order), order]
   const paidOn = lastChainOf(deployment, order) ?? deployment[order.direction === 'deposits' ? 'brindle' : 'ashgrove'].chain_id
   return {
@@ -114,6 +116,16 @@ export function validateAuthorization(deployment: RouteIn, authorization: Author
   const [wrong] = Object.entries(checks).find(([, isValid]) => !isValid) ?? []
   if (wrong) throw new RefusedError(`The authorization's \`${wrong}\` is missing or malformed. Make it with authorize().`)
   validate(deployment, order)
+  if (authorization.form !== undefined && (authorization.form !== 'packed' || !suitsPacking(authorization))) {
+    throw new RefusedError("The authorization's `form` does not suit its order. Make it with authorize().")
+  }
+}
+
+/** Whether it is a burn with a number of its window, whose values fit a compact form. */
+export function suitsPacking(authorization: Authorization): boolean {
+  const { order, validBefore } = authorization
+  const fits = (windowNumberOf(order) ?? Infinity) < 2 ** 32 && validBefore < 2 ** 40
+  return order.direction === 'payouts' && fits && !namesOldBatches(authorization) && !order.refundTo
 }
 
 /** Whether `batches` has more than the number of a repair's block. */
@@ -139,17 +151,17 @@ export async function refuseIfForgedAs(payer: Address, deployment: RouteIn, auth
 /** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */
 export function typedOrder(
   deployment: RouteIn,
-  { order, from, bridge, validBefore, batches }: Authorization,
+  { order, form, from, bridge, validBefore, batches }: Authorization,
 ): TypedDataDefinition {
   const chainId = deployment[order.direction === 'deposits' ? 'ashgrove' : 'brindle'].chain_id
   const domain = { name: 'Trestle', version: '1', chainId, verifyingContract: bridge }
-  const fields = { ...fieldsOf(deployment, order), owner: from, validBefore: BigInt(validBefore), batches }
-  const primaryType = `${order.direction === 'deposits' ? 'Deposit' : 'Burn'}${isFull(order) ? 'Order' : ''}` as const
+  const fields = { ...fieldsOf(deployment, order), owner: form ? zeroAddress : from, validBefore: BigInt(validBefore), batches }
+  const primaryType = `${order.direction === 'deposits' ? 'Deposit' : 'Burn'}${form || isFull(order) ? 'Order' : ''}` as const
   const message = Object.fromEntries(types[primaryType].map(({ name }) => [name, fields[name]]))
   return { domain, types: { [primaryType]: types[primaryType] } as never, primaryType, message }
 }
 
-/** The call that carries out one authorization. */
+/** The call that carries out one authorization. A packed one has none, and gets one that only its owner can make. */
 export function callOf(deployment: RouteIn, authorization: Authorization): { data: Hex; spareGas: bigint } {
   const { order, from, validBefore, batches, signature, tokenSignature = '0x' } = authorization
   const signed = { owner: from, validBefore: BigInt(validBefore), batches, signature }

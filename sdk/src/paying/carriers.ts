@@ -1,10 +1,10 @@
-// The two calls that carry many senders' signed orders, and pass over a bad one: `burnSigned`, and the Sponsor's `submit`.
-import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toHex } from 'viem'
+// The calls that carry many senders' signed orders, and pass over a bad one: `burnPacked`, `burnSigned`, and the Sponsor's `submit`.
+import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toHex, zeroAddress, zeroHash } from 'viem'
 import { simulateContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'
-import { minterAbi, sponsorAbi } from '../generated/abi.ts'
+import { minterAbi, minterModulesAbi, sponsorAbi } from '../generated/abi.ts'
 import type { RouteIn } from '../model/network.ts'
-import { isInWindow, numberOf } from '../model/numbered.ts'
+import { numberOf } from '../model/numbered.ts'
 import { refOfOrder } from '../model/order.ts'
 import { field } from '../model/payment.ts'
 import { isFull } from '../model/terms.ts'
@@ -13,7 +13,7 @@ import { feeOf, laneOf, type Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { isByKey } from '../transactions/account.ts'
 import type { Step } from '../transactions/job.ts'
-import { type Authorization, callOf, namesOldBatches, typedOrder } from './authorization.ts'
+import { type Authorization, callOf, fieldsOf, suitsPacking, typedOrder } from './authorization.ts'
 import { packPayment } from './groups.ts'
 
 /** Where, when and from whom a call is made. */
@@ -27,6 +27,8 @@ export const maxSignatureBytes = 4096
 const spareGasOfBurns = 30_000n
 
 export type Carrier = {
+  /** Orders can share a transaction if their carriers have one name. */
+  name: string
   /** The most orders in one transaction. */
   capacity(source: Ledger): number
   /** Simulates the call, and says of each order whether it would be carried out. */
@@ -35,6 +37,7 @@ export type Carrier = {
 }
 
 const bySponsor: Carrier = {
+  name: 'submit',
   capacity: () => maxSponsored,
   async wouldPass(setting, signed) {
     const at = { account: setting.payer, blockHash: setting.head.hash }
@@ -54,6 +57,7 @@ const bySponsor: Carrier = {
 }
 
 const byBurnSigned: Carrier = {
+  name: 'burnSigned',
   // A token that is its own mint burns at a fraction of the gas of one behind an adapter.
   capacity: ({ custodian, token }) => (isAddressEqual(custodian, token) ? 500 : 64),
   // The call only counts the orders that it carries out. If it would leave one out, the Sponsor tells which.
@@ -68,31 +72,78 @@ const byBurnSigned: Carrier = {
   },
 }
 
+/** The orders of one call share their last ledger, their fee's collector and their submitter. */
+function byBurnPacked(deployment: RouteIn, { order }: Authorization): Carrier {
+  const { chainId, feeRecipient, submitter } = fieldsOf(deployment, order)
+  function callOfAll({ status }: Setting, signed: readonly Authorization[]) {
+    const table = [...new Set(signed.map(({ order }) => order.to))]
+    const orders = concat(signed.map((each) => packBurnOrder(deployment, each, table.indexOf(each.order.to))))
+    const args = [
+      chainId,
+      feeRecipient,
+      submitter,
+      concat(table),
+      orders,
+      { previous: toHex(0, { size: 24 }), id: zeroHash, tags: '0x' },
+    ] as const
+    const value = feeOf(
+      status,
+      signed.map(({ order }) => order),
+    )
+    return { address: status.contracts.endpoint, abi: minterModulesAbi, functionName: 'burnPacked', args, value } as const
+  }
+  return {
+    name: `burnPacked ${chainId} ${feeRecipient} ${submitter}`.toLowerCase(),
+    // A fee takes as much gas again.
+    capacity: (source) => byBurnSigned.capacity(source) / (order.feeTo ? 2 : 1),
+    async wouldPass(setting, signed) {
+      if (submitter !== zeroAddress && !isAddressEqual(submitter, setting.payer)) return signed.map(() => false)
+      const at = { account: setting.payer, blockHash: setting.head.hash }
+      const madeOf = async (length: number): Promise<number> =>
+        Number((await simulateContract(setting.source.node, { ...callOfAll(setting, signed.slice(0, length)), ...at })).result)
+      // The call only counts the orders that it carries out, so those that it leaves out are found by halving.
+      async function between(from: number, madeBefore: number, to: number, made: number): Promise<boolean[]> {
+        if (made <= madeBefore || made - madeBefore >= to - from) return Array(to - from).fill(made > madeBefore)
+        const middle = (from + to) >> 1
+        const madeByThen = await madeOf(middle)
+        return (await Promise.all([between(from, madeBefore, middle, madeByThen), between(middle, madeByThen, to, made)])).flat()
+      }
+      return between(0, 0, signed.length, await madeOf(signed.length))
+    },
+    step(setting, signed) {
+      const call = callOfAll(setting, signed)
+      return { to: call.address, data: encodeFunctionData(call), value: call.value, spareGas: spareGasOfBurns }
+    },
+  }
+}
+
+/** The compact calls take only a key's signature of a burn in its window. */
 export async function carrierOf(deployment: RouteIn, authorization: Authorization): Promise<Carrier> {
-  return (await isCompact(deployment, authorization)) ? byBurnSigned : bySponsor
+  const { order, form, from, signature } = authorization
+  const fits = suitsPacking(authorization) && (form || !isFull(order)) && /^0x.{128}1[bc]$/i.test(signature)
+  // SECURITY: a packed order does not name its owner, so `from` is true only if its key has signed.
+  if (!fits || !(await isByKey(from, typedOrder(deployment, authorization), signature))) return bySponsor
+  return form ? byBurnPacked(deployment, authorization) : byBurnSigned
 }
 
-/** Whether an order fits `burnSigned`, which takes only a key's signature of a burn in its window. */
-async function isCompact(deployment: RouteIn, authorization: Authorization): Promise<boolean> {
-  const { order, from, validBefore, signature } = authorization
-  const ref = refOfOrder(order)
-  const fits = isInWindow(ref) && numberOf(ref) < 2 ** 32 && validBefore < 2 ** 40 && !namesOldBatches(authorization)
-  const isPlain = order.direction === 'payouts' && fits && !isFull(order) && /^0x.{128}1[bc]$/i.test(signature)
-  return isPlain && isByKey(from, typedOrder(deployment, authorization), signature)
-}
-
-/** IMinter.sol has the layout. EIP-2098 keeps the signature's parity in the top bit of `s`. */
-function packBurn({ order, from, validBefore, signature }: Authorization): Hex {
+/** EIP-2098 keeps a signature's parity in the top bit of `s`. */
+function compact(signature: Hex): Hex {
   const parity = BigInt(field(signature, 64, 1)) === 28n ? 1n << 255n : 0n
-  const [r, s] = [field(signature, 0, 32), toHex(BigInt(field(signature, 32, 32)) | parity, { size: 32 })]
-  return concat([
-    packPayment(order),
-    toHex(validBefore, { size: 5 }),
-    from,
-    toHex(numberOf(refOfOrder(order)), { size: 4 }),
-    r,
-    s,
-  ])
+  return concat([field(signature, 0, 32), toHex(BigInt(field(signature, 32, 32)) | parity, { size: 32 })])
+}
+
+const numberIn = ({ order }: Authorization): Hex => toHex(numberOf(refOfOrder(order)), { size: 4 })
+const fiveBytes = (value: number | bigint): Hex => toHex(value, { size: 5 })
+
+/** IMinter.sol has the layout. */
+const packBurn = (signed: Authorization): Hex =>
+  concat([packPayment(signed.order), fiveBytes(signed.validBefore), signed.from, numberIn(signed), compact(signed.signature)])
+
+/** IOrders.sol has the layout. */
+function packBurnOrder(deployment: RouteIn, signed: Authorization, row: number): Hex {
+  const { amount, fee } = fieldsOf(deployment, signed.order)
+  const head = [fiveBytes(amount), toHex(row, { size: 3 }), numberIn(signed), fiveBytes(signed.validBefore), fiveBytes(fee)]
+  return concat([...head, compact(signed.signature)])
 }
 
 function burnSigned({ status }: Setting, signed: readonly Authorization[]) {

@@ -1,4 +1,5 @@
 // One transaction's worth of signed orders, from which each bad order is taken out with its reason.
+import { isAddressEqual } from 'viem'
 import { call } from 'viem/actions'
 import type { Ledger, Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../model/errors.ts'
@@ -8,12 +9,12 @@ import { featuresOf } from '../reading/features.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { feeOf, repairMarkOf, statusOf } from '../reading/ledger.ts'
 import { type Use, usesOf } from '../reading/uses.ts'
-import { addressOf, type Signer } from '../transactions/account.ts'
+import { addressOf, isByKey, type Signer } from '../transactions/account.ts'
 import type { Job, Progress, Step } from '../transactions/job.ts'
 import { revertReason } from '../transactions/reverts.ts'
 import { contested } from '../transactions/transact.ts'
 import { admitAtSource, arrivalOf } from './admit.ts'
-import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale } from './authorization.ts'
+import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale, typedOrder } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
 import { refuseIfPaidElsewhere } from './elsewhere.ts'
 import { admitBurn, readIssuance } from './issuer.ts'
@@ -163,8 +164,24 @@ function windowCheck(signed: readonly Authorization[], head: Head): (item: Item)
 
 async function refuseFailing({ deployment, source, status, head, payer }: Setting, authorization: Authorization): Promise<never> {
   await refuseIfForgedAs(payer, deployment, authorization)
-  const [{ data }, value] = [callOf(deployment, authorization), feeOf(status, [authorization.order])]
-  const alone = { account: payer, to: status.contracts.endpoint, data, value, gas: BigInt(gasPerOrder), blockHash: head.hash }
+  const { order, form, from, signature } = authorization
+  if (form && order.submitter && !isAddressEqual(order.submitter, payer)) {
+    refuse(head, 'would_revert', `Only ${order.submitter} may submit it.`)
+  }
+  // Only its owner's own call says why a packed order fails. That checks no signature.
+  const isOwn = form && (await isByKey(from, typedOrder(deployment, authorization), signature))
+  const { data } = callOf(deployment, isOwn ? { ...authorization, order: { ...order, submitter: undefined } } : authorization)
+  const value = feeOf(status, [order])
+  const stateOverride = isOwn && value > 0n ? [{ address: from, balance: value }] : undefined
+  const alone = {
+    account: isOwn ? from : payer,
+    stateOverride,
+    to: status.contracts.endpoint,
+    data,
+    value,
+    gas: BigInt(gasPerOrder),
+    blockHash: head.hash,
+  }
   const reason = await call(source.node, alone).then(() => undefined, revertReason)
   const how = reason ? `with ${reason}` : `after the orders before it, or for needing over ${gasPerOrder} gas`
   return refuse(head, 'would_revert', `${source.name} would reject it ${how}.`)

@@ -10,6 +10,7 @@ import { switchLedger, type Wallet } from '../wallet.ts'
 import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
 import { type Entry, Field, Submit, Switch } from './controls.tsx'
 import { type Attempt, newReference, newSinceOf, updatePayment } from './drafts.ts'
+import { free, isFree } from './fee.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
 import { Failure, Resumed, Twin } from './notices.tsx'
@@ -47,14 +48,16 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   const [{ connection }, source] = [wallet, site[routes[direction].from]]
   const sender = useSender(site, direction, connection)
   const funds = useFunds(site, direction, sender)
-  const canBeSponsored = useSponsorship(site, direction) && !way.onward && !funds.data?.hasCode
-  const isSponsored = canBeSponsored && wantsSponsor
-  const { order, terms, ratio, arrives, mistakes, objections } = useOrder(
+  const offer = useSponsorship(site, direction, way.onward)
+  const canBeSponsored = !!offer && !funds.data?.hasCode
+  const sponsor = canBeSponsored && wantsSponsor ? offer : undefined
+  const { order, terms, ratio, arrives, charge, mistakes, objections } = useOrder(
     site,
     direction,
     { ...fields, ...way },
     connection?.address,
     funds.data?.amount,
+    sponsor,
   )
   const twins = useTwins(order)
   const problemOf = (name: keyof Fields): string | undefined => mistakes[name] ?? objections[name]
@@ -85,7 +88,9 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     checkOwner(attempt)
     if (twins.stop(attempt)) return
     lastAttempt.current = attempt
-    const { tx, repeat } = await how({ site, sender, attempt, signal, report }).catch((error) => paidBefore(attempt, error))
+    const { tx, repeat } = await how({ site, sender, attempt, charge, signal, report }).catch((error) =>
+      paidBefore(attempt, error),
+    )
     if (!element.current) return updatePayment(attempt, { isUnseen: true }) // The visitor has gone to another page.
     texts.forget()
     location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
@@ -93,10 +98,10 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
 
   /** Takes the next step: to connect the wallet with that name, to switch its chain, or to pay. */
   function advance(how: typeof payWithGas, walletName?: string): void {
-    const offer = wallet.offers.find(({ name }) => name === walletName)
+    const chosen = wallet.offers.find(({ name }) => name === walletName)
     const ask = (prompt: () => Promise<void>): void =>
       task.run('Look at your wallet…', (signal) => unlessStopped(signal, prompt()))
-    if (offer) ask(() => wallet.connect(offer))
+    if (chosen) ask(() => wallet.connect(chosen))
     else if (connection && !sender) ask(() => switchLedger(connection, sourceName(direction), source))
     if (!sender) return
     setChecked(true)
@@ -109,12 +114,14 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
 
   function submit(event: SubmitEvent): void {
     event.preventDefault()
-    advance(isSponsored ? payWithoutGas : payWithGas, (event.submitter as HTMLButtonElement | null)?.value)
+    advance(sponsor ? payWithoutGas : payWithGas, (event.submitter as HTMLButtonElement | null)?.value)
   }
 
   function paySponsored(isOn: boolean): void {
     setWantsSponsor(isOn)
-    advance(isOn ? payWithoutGas : payWithGas)
+    if (isOn && offer && !isFree(offer.rate))
+      task.dismiss() // The visitor has yet to see its fee.
+    else advance(isOn ? payWithoutGas : payWithGas)
   }
 
   function takeForNew(newSince: string): void {
@@ -142,7 +149,15 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     <form class="send" ref={element} onSubmit={submit} noValidate>
       <UnseenPayments />
       <Resumed draft={draft} reference={order.reference} verb={verb} />
-      <Legs site={site} direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} texts={texts} />
+      <Legs
+        site={site}
+        direction={direction}
+        entry={entry('amount')}
+        funds={funds}
+        rate={sponsor?.rate ?? free}
+        arrives={arrives}
+        texts={texts}
+      />
       <Field
         {...entry('to')}
         label={`Recipient on ${lastNameOf(order)}`}
@@ -162,7 +177,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
       {canBeSponsored && (
         <Switch
           title="Send without gas"
-          hint="You only sign, and a sponsor pays."
+          hint={isFree(offer.rate) ? 'You only sign, and a sponsor pays.' : 'You only sign, and pay a fee in dollars.'}
           isOn={wantsSponsor}
           isLocked={!!task.busy}
           set={setWantsSponsor}
@@ -172,7 +187,8 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
         terms={terms}
         direction={direction}
         amount={problemOf('amount') ? undefined : order.amount}
-        isSponsored={isSponsored}
+        sponsor={sponsor?.rate}
+        charge={charge}
       />
       {funds.data?.issuerStop && <Notice tone="warn">{funds.data.issuerStop}</Notice>}
       {twins.shown && <Twin twin={twins.shown} onResume={texts.resume} onSeparate={twins.separate} />}

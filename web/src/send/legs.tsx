@@ -7,13 +7,14 @@ import { Chain } from '../parts/chain.tsx'
 import { Icon } from '../parts/icon.tsx'
 import { writeAmount } from './amount.ts'
 import { type Entry, Input, Problem } from './controls.tsx'
+import { type FeeRate, spendableOf } from './fee.ts'
 import type { Funds } from './funds.ts'
 import { swapLink, type Texts } from './texts.ts'
 
-type Props = { site: Site; direction: Direction; entry: Entry; funds: Live<Funds>; arrives?: Amount; texts: Texts }
+type Props = { site: Site; direction: Direction; entry: Entry; funds: Live<Funds>; rate: FeeRate; arrives?: Amount; texts: Texts }
 
 /** What leaves one ledger and what arrives on the other, with the link that swaps the two. */
-export function Legs({ site, direction, entry, funds, arrives, texts }: Props): VNode {
+export function Legs({ site, direction, entry, funds, rate, arrives, texts }: Props): VNode {
   const { from, to } = routes[direction]
   const [names, onward] = [{ ashgrove: site.network.home, brindle: site.name }, texts.way?.onward]
   const [source, last] = [names[from], onward ?? names[to]]
@@ -50,7 +51,7 @@ export function Legs({ site, direction, entry, funds, arrives, texts }: Props): 
           <small id="amount-hint">
             {funds.error === undefined ? funds.data && `You have ${dollars(funds.data.amount)}` : 'Your balance is not known'}
           </small>
-          <Max held={funds.data?.amount} entry={entry} />
+          <Max held={funds.data && spendableOf(rate, funds.data.amount)} entry={entry} />
         </div>
         <Problem {...entry} />
       </div>
@@ -99,7 +100,7 @@ function LedgerChoice({ site: { network }, label, value, isLocked, set }: Choice
   )
 }
 
-/** Enters the whole balance, or the largest transfer if that is less. */
+/** Enters all that can be spent, or the largest transfer if that is less. */
 function Max({ held, entry: { isLocked, set } }: { held?: Amount; entry: Entry }): VNode | null {
   const { data } = useLive(() => answer(api.GET('/v1/deployment')), { key: 'limits', everyMs: 3000, isSettled: () => true })
   const largest = data?.lane_limits.at(-1)

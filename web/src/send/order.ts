@@ -4,7 +4,9 @@ import { type Address, isAddress } from 'viem'
 import { api, type Live, type Site, useLive } from '../data.ts'
 import { readAmount } from './amount.ts'
 import { type Attempt, areAlike, loadAttempts } from './drafts.ts'
+import { type Charge, chargeOf } from './fee.ts'
 import { balanceProblem, type Fields, quoteProblems, typingProblems } from './problems.ts'
+import type { Sponsorship } from './sponsor.ts'
 import type { Way } from './texts.ts'
 
 export type Reading = {
@@ -13,13 +15,22 @@ export type Reading = {
   terms: Live<Quote>
   ratio?: Schemas['Ratio']
   arrives?: Amount
+  /** It is not in the order, since a retry may go without the sponsor. */
+  charge: Charge
   /** These may be texts that are only half typed. */
   mistakes: Partial<Fields>
   /** These are about texts that are whole, so they are shown at once. */
   objections: Partial<Fields>
 }
 
-export function useOrder(site: Site, direction: Direction, fields: Fields & Way, account?: Address, held?: Amount): Reading {
+export function useOrder(
+  site: Site,
+  direction: Direction,
+  fields: Fields & Way,
+  account?: Address,
+  held?: Amount,
+  sponsor?: Sponsorship,
+): Reading {
   const { amount } = readAmount(fields.amount)
   const { fast, onward } = fields
   const order = {
@@ -41,12 +52,14 @@ export function useOrder(site: Site, direction: Direction, fields: Fields & Way,
   // An earlier attempt may be what has spent the balance, and sending it again is how the visitor finds that out.
   const isRetry = (): boolean =>
     loadAttempts().some((each) => each.order.reference === order.reference && areAlike(each.order, order))
-  const shortage = balanceProblem(amount, held)
+  const charge = sponsor && amount ? chargeOf(sponsor.rate, sponsor.feeTo, amount) : {}
+  const shortage = balanceProblem(amount, held, charge.fee)
   const objections = { ...quoted, amount: amount && (shortage && !isRetry() ? shortage : quoted.amount) }
   return {
     order,
     terms,
     ratio,
+    charge,
     arrives: amount && terms.data && (terms.data.fast?.received ?? shareOf(amount, ratio)),
     mistakes: typingProblems(fields),
     objections,

@@ -2,11 +2,20 @@
 import { authorize, CannotTellError, maxBlock, RefusedError, type Sent, send, submit } from '@trestle/sdk'
 import { type Site, seen } from '../data.ts'
 import { type Attempt, dropAttempt, saveAttempt } from './drafts.ts'
+import type { Charge } from './fee.ts'
 import type { Sender } from './funds.ts'
 import { lookUpAttempt } from './settle.ts'
 import { haveSponsored } from './sponsor.ts'
 
-export type Payment = { site: Site; sender: Sender; attempt: Attempt; signal: AbortSignal; report(step: string): void }
+export type Payment = {
+  site: Site
+  sender: Sender
+  attempt: Attempt
+  /** What the form has shown that a sponsor takes. */
+  charge: Charge
+  signal: AbortSignal
+  report(step: string): void
+}
 export type Carried = Pick<Sent, 'tx' | 'repeat'>
 
 export async function payWithGas({ sender: { trestle, address }, attempt, signal, report }: Payment): Promise<Carried> {
@@ -26,10 +35,18 @@ export async function payWithGas({ sender: { trestle, address }, attempt, signal
   }
 }
 
-export async function payWithoutGas({ site, sender: { trestle, address }, attempt, signal, report }: Payment): Promise<Carried> {
+export async function payWithoutGas({
+  site,
+  sender: { trestle, address },
+  attempt,
+  charge,
+  signal,
+  report,
+}: Payment): Promise<Carried> {
   saveAttempt(attempt)
   report(attempt.order.direction === 'deposits' ? 'Sign twice in your wallet…' : 'Sign in your wallet…')
-  const authorization = await authorize(trestle, { account: address, order: attempt.order, signal, ...seen }).catch((error) => {
+  const order = { ...attempt.order, ...charge }
+  const authorization = await authorize(trestle, { account: address, order, signal, ...seen }).catch((error) => {
     dropAttempt(attempt)
     throw error
   })

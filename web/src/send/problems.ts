@@ -36,6 +36,7 @@ export function quoteProblems({ data, error }: Live<Quote>, order: Pick<Order, '
   }
 }
 
-export function balanceProblem(amount?: Amount, held?: Amount): string | undefined {
-  return amount && held && toUnits(amount) > toUnits(held) ? `That is more than your balance of ${dollars(held)}.` : undefined
+export function balanceProblem(amount?: Amount, held?: Amount, fee?: Amount): string | undefined {
+  if (!amount || !held || toUnits(amount) + toUnits(fee ?? '0') <= toUnits(held)) return undefined
+  return `${fee ? `With the fee of ${dollars(fee)}, that` : 'That'} is more than your balance of ${dollars(held)}.`
 }

@@ -1,9 +1,10 @@
 // A gateway's public orders, which need no API key.
 import { type Authorization, type Direction, type GatewaySchemas, gatewayOrder } from '@trestle/sdk'
-import type { Hash } from 'viem'
+import type { Address, Hash } from 'viem'
 import { type Site, useLive } from '../data.ts'
 import { refuseIfOvertaken } from './checks.ts'
 import type { Attempt } from './drafts.ts'
+import type { FeeRate } from './fee.ts'
 import { lookUpAttempt } from './settle.ts'
 
 /** The sponsor has, or may have, a signed order that no block has carried so far. */
@@ -21,6 +22,8 @@ const stops = [
   'amount_out_of_range',
   'invalid_reference',
   'winding_down',
+  'unsupported',
+  'cannot_go_on',
   'order_refused',
   'order_expired',
 ]
@@ -28,10 +31,10 @@ const stops = [
 type Answer<Body> = { data?: Body; refusal?: GatewaySchemas['Error'] }
 
 /** Returns the first definite answer of a replica, or neither field if there is none. */
-async function ask<Body>({ gateway }: Site, request: RequestInit = {}): Promise<Answer<Body>> {
+async function ask<Body>({ gateway }: Site, request: RequestInit = {}, query = ''): Promise<Answer<Body>> {
   for (const url of gateway) {
     try {
-      const response = await fetch(`${url}/v1/public-orders`, {
+      const response = await fetch(`${url}/v1/public-orders${query}`, {
         ...request,
         redirect: 'error',
         signal: AbortSignal.timeout(timeoutMs),
@@ -46,14 +49,18 @@ async function ask<Body>({ gateway }: Site, request: RequestInit = {}): Promise<
   return {}
 }
 
-/** Whether the site's gateway has offered to sponsor a direction. */
-export function useSponsorship(site: Site, direction: Direction): boolean {
-  const { data: terms } = useLive(() => ask<GatewaySchemas['PublicTerms']>(site), {
-    key: site.gateway.join(),
-    everyMs: 10_000,
-    isSettled: ({ data, refusal }) => !!(data ?? refusal),
-  })
-  return terms?.data?.directions.includes(direction) ?? false
+export type Sponsorship = { rate: FeeRate; feeTo: Address }
+
+/** The terms on which the site's gateway has last offered to send such an order, if it has. */
+export function useSponsorship(site: Site, direction: Direction, onward?: string): Sponsorship | undefined {
+  async function load(): Promise<Answer<GatewaySchemas['PublicTerms']>> {
+    const answer = await ask<GatewaySchemas['PublicTerms']>(site, {}, `?route=${site.name}`)
+    if (!answer.data && !answer.refusal) throw new NotSponsoredError('The sponsor does not answer.')
+    return answer
+  }
+  const terms = useLive(load, { key: site.gateway.join(), everyMs: 10_000, isSettled: ({ refusal }) => !!refusal }).data?.data
+  if (!terms?.directions.includes(direction) || (onward && !terms.onward.includes(onward))) return undefined
+  return { rate: terms.fees[direction], feeTo: terms.fee_to as Address }
 }
 
 /** Gives an order to the gateway, and returns the transaction in which the API then finds it. */

@@ -3,6 +3,7 @@ import { formatEther } from 'viem'
 import type { Live } from '../data.ts'
 import { dollars, duration, ledgerNames, percentOf } from '../format.ts'
 import { Fact, Notice } from '../parts/states.tsx'
+import { type Charge, type FeeRate, isFree, withFee } from './fee.ts'
 
 function awaited({ finality_tag: tag, confirmations, signatures, fast, onward }: Quote): string {
   const own = `${tag ? `A ${tag} block` : `${confirmations} blocks`} and ${signatures} signatures`
@@ -13,17 +14,25 @@ function awaited({ finality_tag: tag, confirmations, signatures, fast, onward }:
 const recordOf = ({ lately_offered: offered, lately_filled: filled }: FastQuote): string =>
   offered === 0 ? 'Fillers have had no deposit like this lately.' : `Fillers paid ${filled} of the last ${offered} like this.`
 
+function feeOfSponsor(rate: FeeRate, { fee }: Charge): string {
+  if (isFree(rate)) return 'Paid by the sponsor'
+  return `${fee ? dollars(fee) : `${dollars(rate.fixed)} and ${rate.share_bps / 100}%`}, with no gas`
+}
+
 /** A quote, as the form shows it. */
 export function Terms({
   terms: { data, error },
   direction,
   amount,
-  isSponsored,
+  sponsor,
+  charge,
 }: {
   terms: Live<Quote>
   direction: Direction
   amount?: string
-  isSponsored: boolean
+  /** The rate of the sponsor that is to send it. */
+  sponsor?: FeeRate
+  charge: Charge
 }) {
   const unknown = error === undefined ? '…' : 'Not known'
   const ratio = direction === 'payouts' ? data?.ratio : undefined
@@ -38,7 +47,8 @@ export function Terms({
         <Fact label="Takes">{data ? wait : unknown}</Fact>
         <Fact label="Waits for">{data ? awaited(data) : unknown}</Fact>
         {data?.fast && amount && <Fact label="Filler's fee">{dollars(data.fast.fee)}</Fact>}
-        <Fact label={data?.fast ? "Bridge's fee" : 'Fee'}>{isSponsored ? 'Paid by the sponsor' : data ? fee : unknown}</Fact>
+        <Fact label={data?.fast ? "Bridge's fee" : 'Fee'}>{sponsor ? feeOfSponsor(sponsor, charge) : data ? fee : unknown}</Fact>
+        {amount && charge.fee && <Fact label="You pay">{dollars(withFee(amount, charge.fee))}</Fact>}
       </dl>
       {data?.fast && amount && (
         <Notice tone="busy">

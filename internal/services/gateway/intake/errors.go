@@ -20,6 +20,7 @@ var statuses = map[payments.Code]int{
 	payments.InvalidRequest:      http.StatusBadRequest,
 	payments.InvalidSignature:    http.StatusBadRequest,
 	payments.OrderExpired:        http.StatusBadRequest,
+	payments.FeeTooLow:           http.StatusBadRequest,
 	payments.Unauthorized:        http.StatusUnauthorized,
 	payments.Forbidden:           http.StatusForbidden,
 	payments.LimitExceeded:       http.StatusForbidden,

@@ -45,6 +45,7 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	s.registerDecision(api)
 	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), inTurn(s.lists, s.events), Read)
 	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), inTurn(gets, s.account), Read)
+	s.registerQuote(api)
 	s.registerPublic(api)
 	s.registerStatements(api)
 	httpapi.DescribeWebhook[payments.Events](api)

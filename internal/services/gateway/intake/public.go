@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/rs/cors"
 
 	"trestle.example/trestle/client"
@@ -58,6 +59,9 @@ func (p *PublicOrders) Validate() error {
 // PublicTerms says what a gateway sponsors for anyone.
 type PublicTerms struct {
 	Directions []protocol.Direction `json:"directions" enum:"deposits,payouts" nullable:"false"`
+	Onward     []string             `json:"onward" nullable:"false" doc:"The routes to which a payout may go on."`
+	Fees       payments.FeeSchedule `json:"fees"`
+	FeeTo      common.Address       `json:"fee_to" doc:"Whom an order with a fee must name."`
 }
 
 // PublicProgress is all that the holder of an order is told of its payment.
@@ -103,8 +107,15 @@ func (s *Server) guardPublic(next http.Handler) http.Handler {
 	}))
 }
 
-func (s *Server) publicTerms(context.Context, *struct{}) (PublicTerms, error) {
-	return PublicTerms{Directions: s.Public.Directions}, nil
+func (s *Server) publicTerms(_ context.Context, input *routeInput) (PublicTerms, error) {
+	route, refused := s.route(input.Route)
+	if refused != nil && refused.Code == payments.NeedsRecovery {
+		return PublicTerms{}, refuse(payments.Unavailable, "", takesNoOrders)
+	} else if refused != nil {
+		return PublicTerms{}, refused
+	}
+	others := slices.DeleteFunc(names(s.Routes), func(name string) bool { return name == route.Name })
+	return PublicTerms{Directions: s.Public.Directions, Onward: others, Fees: route.Fees, FeeTo: route.Treasury}, nil
 }
 
 func (s *Server) submitPublic(ctx context.Context, input *struct{ RawBody []byte }) (PublicProgress, error) {

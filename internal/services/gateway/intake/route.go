@@ -24,6 +24,7 @@ type Route struct {
 	Treasury common.Address
 	Sponsor  common.Address // which submits customers' orders
 	Float    protocol.Amount
+	Fees     payments.FeeSchedule
 
 	// Verify compares the database with the ledgers now, and returns store.ErrStale if it lacks a batch that they have run.
 	Verify func(context.Context) error

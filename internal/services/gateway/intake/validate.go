@@ -208,7 +208,7 @@ func (s *Server) admitOrder(route *Route, order client.Authorization, now time.T
 	case order.ValidBefore > uint64(now.Add(maxOrderLife).Unix()):
 		return invalid("order.valid_before", "it is in Unix seconds, and may be at most %.0f hours ahead", maxOrderLife.Hours())
 	}
-	return s.checkFollowed("order.onward", order.Onward)
+	return cmp.Or(s.checkFollowed("order.onward", order.Onward), route.checkFee(order))
 }
 
 // lastChainOf returns the chain ID of the ledger to which the treasury's own payment goes on, or zero.
