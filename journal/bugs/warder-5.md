@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run TestAnOlderPageOfAFileRepeatsNoPayment
+Test: go test ./internal/services/gateway/store -run 'TestAnOlderPageOfAFileRepeatsNoPayment|IfADiskDrops'
 
 # On SQLite, one write that the disk dropped let a key pay twice
 
@@ -17,7 +17,11 @@ Test: go test ./internal/services/gateway/store -run TestAnOlderPageOfAFileRepea
 | p99, ms | 20.0, 20.9, 20.4 | 21.8, 21.7, 21.8 |
 | Bytes | 304 | 331 |
 
-**What stays.** A disk that drops the writes of both records and keeps later ones is still not noticed, nor is an older version of every other kind of page. Only a tree of hashes over the whole file could show those, and none was built.
+**Both records.** A disk that dropped the writes of both records, and kept later ones, still let the key pay twice. So did an older version of a page of slots, in which a paid payment is queued.
+No number of copies ends that, so each key, and each departure from the queue, is now in [an index whose rows the state names](../gateway-index.md). A dropped write can only make such a row missing, and the gateway then stops.
+
+The disk could drop the state's write too. If a ledger's link follows that write, the gateway does not know the link, and stops. If none does, nothing was sent for the key, and the database is one that was rolled back by a few seconds.
+An older version of a statement's row is [still open](warder-5b.md).
 
 **Requiring `data_checksums` would not help.** They catch a page whose bytes have changed on disk. They pass an older version of a page, which is this bug, and also a page of zeros, a file that was cut short, and damage in memory before the sum is made.
 The gateway's own checksums and second records already cover the rows that decide a payment. So a requirement would stop every gateway whose servers lack them, and close nothing here. `init` turns them on, and the doctor warns.

@@ -1,9 +1,17 @@
-Status: open
-Test: none
+Status: fixed
+Test: go test ./internal/services/gateway/store -run TestHiddenRowsOfStatementsEventsAndDeferralsAreMissed
 
-# On PostgreSQL, a page of zeros can still hide rows of a statement, or an account's events
+# On PostgreSQL, a page of zeros hid rows of a statement, or an account's events
 
-These are the remainders of [warder-7](warder-7.md), and each is a wrong answer. A statement lacks a hidden row of costs, a hidden batch that was sealed over six hours before its period, and hidden rows from before schema 13.
-An account's list of events skips a hidden row of its index. An acknowledged payment whose row is hidden in its first second is missed until its key is used again.
+These were the remainders of [warder-7](warder-7.md). A statement lacked a hidden row of costs, a hidden batch that was sealed over six hours before its period, and hidden rows from before schema 13.
+An account's list of events skipped a hidden row of its index. An acknowledged payment whose row was hidden in its first second was missed until its key was used again.
 
-It takes a disk that returns a page of zeros. The rows would each have to name the one before, as events and entries do. Nothing was tried.
+**Fix.** [An index whose reader can trust an absence](../gateway-index.md) lists the rows of entries and costs, and is now the accounts' index of events. Older rows are listed in the background after an upgrade.
+The state counts the long-lived batches. An arrival is written without the lock that the index needs, so it has a second record in another table, which every write compares.
+
+**What cannot be noticed.**
+
+- A row that was hidden before the upgrade had listed it. 47ddc915 gave no row of entries to a batch that needed no sending, and no row of costs to a block without a transaction, and kept no count of either.
+  So once the batch is pruned, that database is the same as a sound one in which the row never was.
+- Both records of an arrival, in the second before it is taken in, with no process alive that had them. Nothing later has read that commit yet, so no later write depends on it, and no ledger follows it.
+  That is a disk which has lost its last second, and [the manual](../../docs/gateway.md#running-a-gateway) says what follows. Its key's spare still stops a repeat.

@@ -13,20 +13,21 @@ import (
 // Every write that holds the route's lock begins by taking the arrivals into the queue, and so sees all that was acknowledged before it.
 
 // arrivalsMigration adds the arrivals, and a hold on each claim that one of them has. No index has an arrival yet, so
-// gateway_announced has a second record of each.
+// gateway_announced has a second record of each, with the postings of its keys.
 //
 // On PostgreSQL an arrival's number is its transaction's. Every one below the state's column arrivals has ended and been taken in,
 // so no reader passes their dead rows, however long a backup keeps those.
 var arrivalsMigration = migration{
 	statements: `
 CREATE TABLE gateway_arrivals (number BIGINT, token BIGINT, created BIGINT NOT NULL, queues BIGINT NOT NULL, body BYTEA NOT NULL, PRIMARY KEY (number, token));
-CREATE TABLE gateway_announced (number BIGINT, token BIGINT, PRIMARY KEY (number, token));
+CREATE TABLE gateway_announced (number BIGINT, token BIGINT, body BYTEA NOT NULL, PRIMARY KEY (number, token));
 CREATE TABLE gateway_holds (claim BIGINT PRIMARY KEY, body BYTEA NOT NULL);
 ALTER TABLE gateway_state ADD COLUMN arrivals BIGINT NOT NULL DEFAULT 0`,
 	postgresOnly: `
 ALTER TABLE gateway_arrivals ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_arrivals SET (vacuum_truncate = false, toast.vacuum_truncate = false);
-ALTER TABLE gateway_announced SET (vacuum_truncate = false);
+ALTER TABLE gateway_announced ALTER body SET STORAGE EXTERNAL;
+ALTER TABLE gateway_announced SET (vacuum_truncate = false, toast.vacuum_truncate = false);
 ALTER TABLE gateway_holds SET (vacuum_truncate = false)`,
 }
 
@@ -86,10 +87,10 @@ func (t *session) saveArrival(a *arrival) {
 	if !t.store.db.IsPostgres {
 		number = "(SELECT coalesce(max(number), 0) + 1 FROM gateway_arrivals)"
 	}
+	t.exec("INSERT INTO gateway_announced VALUES ("+number+", $1, $2)", int64(a.token), blockRow(0, sortPostings(a.keys())).body)
 	t.queue(func(row scanner) error { return row.Scan(&a.created) },
 		"INSERT INTO gateway_arrivals VALUES ("+number+", $1, coalesce(nullif(CAST($4 AS BIGINT), 0), "+t.store.clock()+"), $2, $3) RETURNING created",
 		int64(a.token), queues, encodeRow(arrivalFormat, a), a.created)
-	t.exec("INSERT INTO gateway_announced SELECT number, token FROM gateway_arrivals WHERE "+isPending+" AND token + 0 = $1", int64(a.token))
 }
 
 func (t *session) queueArrivals(found *[]arrival, and string, args ...any) {
@@ -158,9 +159,6 @@ func (t *session) takeIn(found pending) error {
 	for _, a := range arrivals {
 		t.state.noteArrival(&a)
 		t.askToNoteRefusals(a.refused)
-		for i := range a.refused {
-			t.postKey(ofOtherKey, short(a.refused[i].note[:]))
-		}
 		for i := range a.newcomers {
 			n := &a.newcomers[i]
 			n.ID = IDIn(n.Account, n.Key)
@@ -170,6 +168,7 @@ func (t *session) takeIn(found pending) error {
 				recalled = append(recalled, n)
 			}
 		}
+		t.posted[records] = append(t.posted[records], a.keys()...)
 		t.exec("DELETE FROM gateway_arrivals WHERE number = $1 AND token = $2", a.number, int64(a.token))
 		t.exec("DELETE FROM gateway_announced WHERE number = $1 AND token = $2", a.number, int64(a.token))
 	}
@@ -202,7 +201,6 @@ func (t *session) enqueue(p *Payment, own claim) row {
 		t.state.AccountsAfter = new(t.state.LastEvent)
 	}
 	t.setSlot(p.Seq, slot{stage: queued, queue: p.Queue, isRefill: p.IsRefill, amount: p.amount(), account: accountMark(p.Account)})
-	t.postKey(ofPayment, short(p.ID[:]))
 	t.postRequest(p)
 	return row{[]int64{p.Seq, short(p.ID[:]), own.short(), shortOfText(p.Request.Reference), p.mark().Created}, encodeRow(paymentFormat, p)}
 }

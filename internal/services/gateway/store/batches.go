@@ -20,8 +20,9 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		sealed[i].Members = slices.Clone(sealed[i].Members)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
+	unsound := term.store.checkDepartures(ctx, seqs)
 	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
-		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t)); err != nil {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), unsound); err != nil {
 			return err
 		}
 		for i := range sealed {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -92,6 +94,36 @@ func TestAnOldVersionOfAPageThatComesBackIsNotPaidAgain(t *testing.T) {
 	f.record(b, payments.Succeeded, b.Members)
 	ok(f.db.Writer.Exec(`ALTER TABLE gateway_pages DROP CONSTRAINT gateway_pages_pkey, REPLICA IDENTITY FULL; INSERT INTO gateway_pages SELECT * FROM old`))
 	f.is(errOf(f.term.Queued(t.Context(), Deposits, 2)), errCorrupt)
+}
+
+func TestAPaidPaymentIsNotSealedAgainIfADiskDropsTheWriteOfItsStatus(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 2)
+		f.is(f.term.Carried(f.Context(), f.seal(Deposits, 1).Number, []int64{1}), nil)
+		again := f.plan(Deposits, 1)
+		ok(f.db.Writer.Exec("CREATE TABLE old AS SELECT * FROM gateway_pages"))
+		b := f.seal(Deposits, 1)
+		f.record(b, payments.Succeeded, b.Members)
+		ok(f.db.Writer.Exec("DELETE FROM gateway_pages; INSERT INTO gateway_pages SELECT * FROM old"))
+		again.Link.Previous = b.Link.Hash()
+		f.is(f.trySeal(again), ErrStale)
+		f.equal(ok(f.NeedsRecovery(f.Context())), isDamaged)
+	})
+}
+
+func TestAnOlderVersionOfAStatementsRowIsNoticed(t *testing.T) {
+	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	f.deposits(1, 1)
+	b := f.seal(Deposits, 1)
+	ok(f.db.Writer.Exec("CREATE TABLE old AS SELECT * FROM gateway_entries"))
+	f.record(b, payments.Succeeded, b.Members)
+	ok(f.db.Writer.Exec("DELETE FROM gateway_entries; INSERT INTO gateway_entries SELECT * FROM old"))
+	batches, err := f.BatchesAround(t.Context(), transfer.Period{From: time.Now(), To: time.Now()})
+	var found error
+	if entries, unread := f.Entries(t.Context(), batches); err == nil && unread == nil && len(entries) == 0 {
+		found = errors.New("the statement lacks the payment")
+	}
+	knownbug.Expect(t, "warder-5b", "lacks the payment", found)
 }
 
 func TestAKeyThatWasRefusedOrRecoveredIsMissedIfItsRowIsHidden(t *testing.T) {

@@ -37,6 +37,7 @@ func BenchmarkFill(b *testing.B) {
 	b.ReportMetric(float64(f.size())/float64(*filled), "disk-B/payment")
 	f.is(f.write(b.Context(), func(t *session) error {
 		t.state.Identity = ""
+		t.exec("UPDATE gateway_routes SET body = $1", []byte(`{"IsFirst":true}`))
 		return nil
 	}), nil)
 }

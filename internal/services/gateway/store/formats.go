@@ -362,9 +362,12 @@ func slotsFormat(c *coder, slots *[pageSize]slot) {
 		s := &slots[i]
 		if number(c, &s.stage); s.stage != vacant {
 			number(c, &s.queue)
-			hasAccount := s.account != 0
-			if c.flag(&s.isRefill, &hasAccount); hasAccount {
+			hasAccount, hasDeparted := s.account != 0, s.departures != 0
+			if c.flag(&s.isRefill, &hasAccount, &hasDeparted); hasAccount {
 				number(c, &s.account)
+			}
+			if hasDeparted {
+				number(c, &s.departures)
 			}
 			number(c, &s.amount)
 			near(c, &s.batch, &batch)

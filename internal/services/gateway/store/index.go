@@ -262,13 +262,18 @@ func (t *session) eachBlock(keys []int64, visit func(block)) error {
 
 // all returns every posting of some terms. One may come twice.
 func (v *indexView) all(terms []uint64) ([]posting, error) {
-	w := wanted{terms: slices.Sorted(slices.Values(terms))}
+	w := wanted{terms: slices.Compact(slices.Sorted(slices.Values(terms)))}
 	recent, err := v.inLog(w)
 	if err != nil {
 		return nil, err
 	}
 	older, err := v.inRuns(w, v.runs)
 	return append(older, recent...), err
+}
+
+// reaching returns the runs that can have a value within a span.
+func (m *manifest) reaching(within span) []run {
+	return slices.DeleteFunc(slices.Clone(m.runs), func(r run) bool { return r.high < within.first || r.low > within.last })
 }
 
 // first returns the lowest or the highest few values within a span, in that order. It reads only the runs that can have one of those.
@@ -278,7 +283,7 @@ func (v *indexView) first(w wanted, within span, isAscending bool, most int) (va
 	if !isAscending {
 		rank, best = func(value int64) int64 { return -value }, func(r run) int64 { return -r.high }
 	}
-	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.high < within.first || r.low > within.last })
+	runs := v.reaching(within)
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(best(a), best(b)) })
 	found, err := v.inLog(w)
 	var ranks []int64

@@ -97,3 +97,11 @@ func TestAKeyIsMissedIfADiskDropsAllOfItsRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyIsMissedIfItsSpareIsHiddenBeforeItIsTakenIn(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.is(f.tryAccept("key"), nil)
+		ok(f.db.Writer.Exec("DELETE FROM gateway_spare_keys"))
+		f.expectStop(deposit("key"))
+	})
+}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -44,10 +43,6 @@ func (s *state) lastUnindexed() int64 {
 		return s.Unspared.Next
 	}
 	return 0
-}
-
-func (s *Store) copySpares(ctx context.Context) error {
-	return cmp.Or(s.supplyOlder(ctx), s.mergeIndexes(ctx, true))
 }
 
 // supplyOlder does some of that work, in commits that each hold the lock for a few milliseconds.

@@ -53,6 +53,8 @@ type slot struct {
 	amount   protocol.Amount
 	batch    int64  // or 0
 	account  uint64 // its accountMark
+	// departures counts the times that it has left the queue.
+	departures uint64
 }
 
 // kind is a bit of its own for each pair of a stage and a queue.
@@ -145,6 +147,10 @@ func (t *session) setSlot(seq int64, s slot) {
 		if old.stage > queued || old.stage == queued && old.queue != s.queue {
 			queue.Returned = max(queue.Returned, seq)
 		}
+	}
+	if old.stage.isQueued() && !s.stage.isQueued() {
+		s.departures++
+		t.post(searches, departureTerm(seq, s.departures), seq)
 	}
 	t.state.count(old, -1)
 	t.state.count(s, 1)

@@ -27,7 +27,7 @@ type precedents struct {
 	orphans       lostOrphans
 }
 
-// precedents takes one round trip for new keys that have no rivals.
+// precedents takes two round trips for new keys that have no rivals.
 func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	earlier := &precedents{
 		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
@@ -44,7 +44,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	t.queuePayments(&withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
 	t.queueSpares(earlier.spares, ids)
-	used := t.queueIndex(records, wholeLog)
+	used := t.queueUsedKeys()
 	t.queueRefusals(earlier.refusals, ids)
 	t.queueSpending(day, earlier.allowances)
 	t.queueLosses(earlier.losses)

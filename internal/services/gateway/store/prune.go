@@ -29,7 +29,7 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 		return t.prune(min(t.longerAgoThan(retention), checkedAt-retention.Microseconds()))
 	})
 	if err == nil {
-		err = cmp.Or(s.copySpares(ctx), s.read(ctx, (*session).checkDeferrals))
+		err = cmp.Or(s.supplyOlder(ctx), s.mergeIndexes(ctx, true), s.read(ctx, (*session).checkDeferrals))
 	}
 	if err != nil || s.db.IsPostgres {
 		return err

@@ -17,10 +17,28 @@ func keyTerm(kind spareKind, id int64) uint64 {
 	return uint64(id) &^ 1
 }
 
+// keys returns the postings of an arrival, whose payments must have their IDs.
+func (a *arrival) keys() []posting {
+	return append(mapped(a.newcomers, func(n newcomer) posting { return posting{term: keyTerm(ofPayment, short(n.ID[:]))} }),
+		mapped(a.refused, func(n unnotedRefusal) posting { return posting{term: keyTerm(ofOtherKey, short(n.note[:]))} })...)
+}
+
+// usedKeys is those in the index, and those that the arrivals will add to it.
+type usedKeys struct {
+	*indexView
+	arriving []block
+}
+
+func (t *session) queueUsedKeys() *usedKeys {
+	v := &usedKeys{indexView: t.queueIndex(records, wholeLog)}
+	t.queueBlocks(func(b block) { v.arriving = append(v.arriving, b) }, "SELECT 0, body FROM gateway_announced WHERE "+isPending)
+	return v
+}
+
 // checkSpares fails if one of some keys has been used, and its spare was not found.
 //
 // SECURITY: a disk can drop the writes of both of a key's records, and keep later ones. The key would then pay again.
-func (v *indexView) checkSpares(found spares, ids []int64) error {
+func (v *usedKeys) checkSpares(found spares, ids []int64) error {
 	var lacking []uint64
 	for _, id := range ids {
 		if len(found[id].all) == 0 {
@@ -30,7 +48,11 @@ func (v *indexView) checkSpares(found spares, ids []int64) error {
 			lacking = append(lacking, keyTerm(ofPayment, id))
 		}
 	}
+	slices.Sort(lacking)
 	used, err := v.all(lacking)
+	for _, b := range v.arriving {
+		used = wanted{terms: lacking}.pick(used, b)
+	}
 	if err == nil && len(used) > 0 {
 		return errKeyMissing
 	}

@@ -81,9 +81,9 @@ func TestPruningEmptiesTheIndexOfAllButTheUnfinished(t *testing.T) {
 			}), nil)
 			return count
 		}
-		f.equal(postings(), int64(2+3_000*4))
+		f.equal(postings(), int64(2+3_000*5))
 		f.pruneAll()
-		f.equal(postings(), int64(2+(pageSize-2)*4)) // It keeps the whole page.
+		f.equal(postings(), int64(2+(pageSize-2)*5)) // It keeps the whole page.
 		f.equal(f.search(Filter{Search: Search{Recipient: stuck.Request.Order.To}}), []string{"stuck"})
 		f.equal(len(f.search(Filter{Search: Search{Sender: testTreasury}})), 0)
 	})
