@@ -7,13 +7,12 @@ Gas is from `make gas-table`, under Osaka unless Amsterdam is named. "Estimated"
 
 | Gas in the gateway's mix | 47ddc915 | A prototype | Target | Now | Amsterdam |
 | --- | --: | --: | --: | --: | --: |
-| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,908 | 39,358 |
-| The same, new bridge | | 21,283 | 21,500 | **21,653** | 38,098 |
+| Mint and signed burn, moved bridge | 25,813 | 22,606 | 23,000 | 22,827 | 39,281 |
+| The same, new bridge | | 21,283 | 21,500 | 21,488 | 37,940 |
 | Deposit and release | 1,789 | 1,470 | 1,500 | 1,474 | 2,147 |
-| Fill and repayment | | 10,256 | 10,500 | 10,306 | 18,943 |
-| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,596 | 5,919 |
-
-The new bridge misses by 153. [The signed burn](#orders) says what would close that, and why it was not done.
+| Fill and repayment | | 10,256 | 10,500 | 10,281 | 18,936 |
+| What fills add to other mints | | 5 | 20 | 2 | 2 |
+| Onward transfer, each with its own refund address | | 55,739 | 6,000 | 4,581 | 5,919 |
 
 ## The split
 
@@ -73,9 +72,19 @@ A fee therefore adds 8,186 to a packed burn. The Minter first checks that each o
 | *Not kept:* a holder's slot that needs no hash | 81 a pair |
 | *Not built:* a log without the owner | 370 in the prototype |
 
-The short log would meet the target of 21,500, and the two rows above it might together. Leaving out the check would help only a bridge that never moves, at the price of a guard.
-The slot would change the token's storage, which the lab and any tool that reads balances depend on. A profile by opcode shows what is left: about 1,500 gas of loops in a pair, all in assembly already.
-The short log needs a second decoder in every reader, and takes the owner from `Transfer` logs, which no query by lane and chunk returns. One percent was not worth that.
+That left a new bridge at 21,653. A trace of each opcode then showed about 1,500 gas of loops in a pair, and these took 165 of it. None changes a format or removes a check.
+
+| Change | Gas |
+| --- | --: |
+| The packed order's loop has one branch, finds a row by one mask, and keeps its constants on the stack | 55 |
+| The token builds a window with one mask, and its rare case reads the account again, so nothing stays on the stack for it | 38 |
+| The token mints runs between skipped entries, and tests no bit for each | 29 |
+| The token answers in place, without a copy | 15 |
+| The queueing loop has one branch and one comparison | 14 |
+| A delivery reuses each chunk's memory, and looks for dead ends six at a time | 15 |
+
+The compiler's use of the stack decides as much as the source. Three orderings of the token's loop, with the same operations, cost 15, 30 and 46 gas more than the one that was kept.
+The three rows that were not built or kept each had a price: a guard, the token's layout, or a second decoder in every reader.
 
 ## Fills
 
@@ -92,8 +101,8 @@ Such a checkpoint costs more than one of new holders, so `deploy` allows 51,000 
 
 The code for fills first ran once for each segment, and added 137 gas to a mint with a header of its own, against a target of 20.
 Now a plain deposit passes the one test of its kind that it always needed, and a second pass looks for lots only in a chunk that has some. Such a mint became 238 cheaper, and a repayment 11 dearer.
-What fills still add is one test for each chunk. That was read from the code, and not measured by cutting it out again.
-The table's row is a wider measure: the same mints on an end with every part and on one with none.
+What fills still add is measured against `Mints` with that code cut out ([scripts/without-fills](../scripts/without-fills)): 2 gas in the gateway's mix, and 9 among separate deposits.
+An earlier row compared an end with every part and one with none. Both had the code for fills, so its 10 gas were the longer list of dead ends.
 
 ## Onward transfers
 
@@ -114,6 +123,9 @@ The Minter has no list of routes: with 16 routes that would be 240 more timelock
 It does have a switch, because the Minter moves first, and an old Vault would stop its lane at the new kind.
 
 If the token refuses the Forwarder's sum, the refund addresses are paid at once. With a token that limits a transfer's size, a submitter can therefore choose between the two ends by how much it delivers together. Both ends are right, and USDC has no such limit.
+
+**A move keeps the Forwarder.** The contracts would take another, but `deploy` refuses it. Parcels outlive a move, and the API, the audit, the monitor and the carriers each follow one address for a route's whole history.
+Each would need a list, with the block at which each entry took over. The Forwarder holds an hour's transfers at most while they are carried, and a faulty one can be closed, so that was left as a limit.
 
 ## Rows
 
