@@ -73,6 +73,9 @@ type Account struct {
 	RetentionSeconds float64 `json:"retention_seconds"`
 	Queues           []Queue `json:"queues" nullable:"false"`
 	APIKey           APIKey  `json:"api_key"`
+	// Limits are those of the API key's account, and SpentToday is what all of its keys have paid in this day, in UTC.
+	Limits     Limits          `json:"limits,omitzero"`
+	SpentToday protocol.Amount `json:"spent_today,omitzero"`
 }
 
 // Balances is what the treasury held when the replica last read the ledgers.

@@ -30,6 +30,8 @@ type Config struct {
 	APIKey string
 	// Route is the one for Account, for statements, and for requests that name none. If it is empty, it is the network's first.
 	Route string
+	// Account, with an owner's API key, makes each call act for that account, and see only what that would.
+	Account string
 	// AttemptTimeout is how long to wait for one replica before asking the next. Zero means 5 seconds.
 	AttemptTimeout time.Duration
 	HTTP           *http.Client // optional

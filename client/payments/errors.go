@@ -12,13 +12,15 @@ const (
 	OrderExpired        Code = "order_expired"        // 400
 	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the Quote
 	Unauthorized        Code = "unauthorized"         // 401
-	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope
+	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope, or its account is suspended
 	LimitExceeded       Code = "limit_exceeded"       // 403
-	NotFound            Code = "not_found"            // 404: the path has no operation, or no payment's ID
+	NotFound            Code = "not_found"            // 404: the path has no operation, or names nothing that exists
 	IdempotencyConflict Code = "idempotency_conflict" // 409: the key was used with another body
 	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has the order or the ledger_reference
 	NotCancellable      Code = "not_cancellable"      // 409
 	AlreadyDecided      Code = "already_decided"      // 409: a screening decision comes after the payment has gone the other way
+	AlreadyExists       Code = "already_exists"       // 409: an account has that name
+	ListChanged         Code = "list_changed"         // 409: the accounts have changed since the list that is confirmed
 	NotBooked           Code = "not_booked"           // 409: the statement's period has no final block yet
 	PeriodPruned        Code = "period_pruned"        // 410: the statement's period begins before what is kept
 	PaymentPruned       Code = "payment_pruned"       // 410: the payment has ended, and is past the retention
@@ -40,7 +42,7 @@ var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
 // Error is a gateway's refusal.
 type Error struct {
 	Status  int    `json:"status"` // the HTTP status
-	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,fee_too_low,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,already_decided,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,refusal_pending,needs_recovery"`
+	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,fee_too_low,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,already_decided,already_exists,list_changed,not_booked,period_pruned,payment_pruned,payment_unknown,events_pruned,too_large,queue_full,unavailable,refusal_pending,needs_recovery"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
 	Repeat  bool   `json:"repeat,omitempty" doc:"The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key."`

@@ -110,6 +110,9 @@ func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.APIKey)
 	request.Header.Set("Content-Type", "application/json")
+	if c.config.Account != "" {
+		request.Header.Set(AccountHeader, c.config.Account)
+	}
 	if out.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", out.idempotencyKey)
 	}

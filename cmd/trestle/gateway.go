@@ -12,6 +12,7 @@ import (
 
 func gatewayCommand() *cobra.Command {
 	command := serviceCommand("gateway", "Take a company's payments over HTTP, and pay each once", gateway.LoadConfig, gateway.Run)
+	command.AddCommand(accountsCommand(), gatewayKeysCommand(), gatewayWebhooksCommand())
 	command.AddCommand(apiKeyCommand(), backupCommand(), recoverCommand(), doubtsCommand(), settleCommand(), forgetWebhookCommand(), forgetOldKeysCommand())
 	return command
 }
@@ -21,7 +22,7 @@ func apiKeyCommand() *cobra.Command {
 	var account string
 	command := &cobra.Command{
 		Use:     "api-key NAME",
-		Short:   "Make an API key",
+		Short:   "Make an API key for the gateway's file",
 		Long:    "It prints a table for the gateway's file on standard output, and the secret on standard error. The secret is stored nowhere.",
 		Example: "  trestle gateway api-key backend --scopes pay,read >> gateway.toml",
 		Args:    cobra.ExactArgs(1),
@@ -43,7 +44,7 @@ func apiKeyCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringSliceVar(&scopes, "scopes", nil, "what the key may do: some of pay, sponsor, read, cancel and screen")
+	command.Flags().StringSliceVar(&scopes, "scopes", nil, "what the key may do: some of pay, sponsor, read, cancel, screen and owner")
 	command.Flags().StringVar(&account, "account", "", "the `NAME` of the only account whose payments the key can make or see")
 	_ = command.MarkFlagRequired("scopes")
 	return command

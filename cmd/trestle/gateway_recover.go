@@ -8,7 +8,9 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
 )
 
 func recoverCommand() *cobra.Command {
@@ -29,7 +31,12 @@ func recoverCommand() *cobra.Command {
 					return err
 				}
 			}
-			return file.with(command, options, func(routes []recovery.Config) error { return recovery.Run(command.Context(), routes...) })
+			return file.with(command, options, func(routes []recovery.Config) error {
+				if err := recovery.Run(command.Context(), routes...); err != nil {
+					return err
+				}
+				return askToConfirm(command, file.path, routes[0].Store)
+			})
 		},
 	}
 	file.register(command, true)
@@ -39,6 +46,19 @@ func recoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.KeysKeepRoutes, "keys-keep-routes", false, "take new keys although another route is not recovered, on your word that no key comes again for another route")
 	registerNewSince(command.Flags(), &options.NewSince, "what is queued or still to come")
 	return command
+}
+
+// askToConfirm spares a gateway that has no owner, whose keys only its file can have revoked.
+func askToConfirm(command *cobra.Command, path string, db *store.Store) error {
+	config, err := gateway.LoadConfig(path)
+	isUnmanaged := false
+	if err == nil && !config.HasOwner() {
+		isUnmanaged, err = db.ConfirmUnmanaged(command.Context())
+	}
+	if err == nil && !isUnmanaged {
+		fmt.Fprintln(command.OutOrStdout(), "After a loss of data, no API key works until the owner has checked `trestle gateway accounts list` and confirmed it.")
+	}
+	return err
 }
 
 func readIdempotencyKeys(path string) (found []string, _ error) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,8 @@ type Payments struct {
 	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end
 	Retried      int `json:"retried"` // sent again for want of an answer
 	Refills      int `json:"refills"`
+	TurnedAway   int `json:"turned_away"` // of a flood's, with 429
+	// PaymentTimes leaves a flood's requests out.
 	PaymentTimes
 	// WorstAccountToBlockP99 is the highest ToBlockP99 of any one account.
 	WorstAccountToBlockP99 Seconds        `json:"worst_account_to_block_p99_s"`
@@ -115,7 +118,9 @@ func (c *cashier) fail(kind Kind, f fate, format string, args ...any) {
 // follow judges one request that was sent.
 func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
 	f, answers := c.fateOf(chain, sent), sent.Exchange
-	c.time(f)
+	if !sent.IsFlood {
+		c.time(f)
+	}
 	if sent.LastError != "" && answers.Refusal == 0 {
 		c.counts.Retried++
 	}
@@ -125,6 +130,8 @@ func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
 	switch {
 	case answers.Payment != "":
 		c.checkAcknowledged(f)
+	case sent.IsFlood && answers.Refusal == http.StatusTooManyRequests:
+		c.counts.TurnedAway++
 	case c.sides[0].pausedAt.IsZero() && c.sides[1].pausedAt.IsZero():
 		c.fail(LoadNotOffered, f, "was never acknowledged (last error: %q)", sent.LastError)
 	}

@@ -29,9 +29,9 @@ func TestSDKActions(t *testing.T) {
 
 func TestTheSDKPaysThroughAGateway(t *testing.T) {
 	s := networktest.Quick()
-	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite}
+	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite, Accounts: 1}
 	w := start(t, network.Options{Scenario: s})
-	w.runTypeScript("sdk/test/gateway.test.ts", "API_KEY="+w.net.APIKey)
+	w.runTypeScript("sdk/test/gateway.test.ts", "API_KEY="+w.net.APIKey, "OWNER_KEY="+w.net.OwnerKey())
 }
 
 func TestInABrowser(t *testing.T) {

@@ -38,6 +38,7 @@ type company struct {
 	deployment protocol.Deployment
 	sponsor    common.Address // which alone may submit the orders, so that a busy customer can have any number in one block
 	replicas   *replicas
+	flooders   *replicas // the same, with connections of their own
 	windows    *windows
 	requests   []request     // in order of time
 	answered   chan struct{} // is closed once every request and every copy has been
@@ -64,7 +65,7 @@ type request struct {
 }
 
 func newCompany(schedule *scenario.Schedule, urls []string, apiKeys []string) *company {
-	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKeys), windows: newWindows(), answered: make(chan struct{})}
+	c := &company{schedule: schedule, deployment: genesis.Route(schedule.Scenario.Route()).Deployment(), replicas: newReplicas(urls, apiKeys), flooders: newReplicas(urls, apiKeys), windows: newWindows(), answered: make(chan struct{})}
 	c.sponsor = schedule.Scenario.TreasuryUser().Address()
 	type position struct {
 		*scenario.Transfer
@@ -191,8 +192,12 @@ func (c *company) order(r *request) *client.Authorization {
 // send repeats a request, or its copy, until it is acknowledged or refused.
 func (c *company) send(ctx context.Context, start time.Time, r *request, body []byte, replica int) {
 	c.change(func() { r.attempts++ })
-	got, ok := c.replicas.insist(ctx, call{
-		method: http.MethodPost, path: "/v1/payments", account: r.Account, key: c.key(r), body: body, patience: acceptPatience, replica: replica,
+	through := c.replicas
+	if r.IsFlood {
+		through = c.flooders
+	}
+	got, ok := through.insist(ctx, call{
+		method: http.MethodPost, path: "/v1/payments", account: r.Account, key: c.key(r), body: body, patience: acceptPatience, replica: replica, givesUp: r.IsFlood && !r.Repeated,
 		failed: func(err error) { c.change(func() { r.attempts, r.lastError = r.attempts+1, err.Error() }) },
 	})
 	if !ok {

@@ -49,6 +49,7 @@ type call struct {
 	body              []byte
 	patience          time.Duration // with each attempt
 	replica           int           // to try first; taken modulo their number
+	givesUp           bool          // a 429 to the first attempt is its answer
 	failed            func(error)   // is told why an attempt must be repeated
 }
 
@@ -71,6 +72,9 @@ func (r *replicas) insist(ctx context.Context, c call) (answer, bool) {
 		got, err := r.attempt(ctx, r.all[at].url, c)
 		<-r.all[at].inFlight
 		<-r.inFlight
+		if c.givesUp = c.givesUp && got.status == http.StatusTooManyRequests; c.givesUp {
+			err = nil
+		}
 		if err == nil || ctx.Err() != nil {
 			got.replica = at
 			return got, err == nil

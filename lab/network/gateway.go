@@ -46,6 +46,9 @@ func (p *Plan) APIKeys() []string {
 	return secrets
 }
 
+// OwnerKey is the secret of the API key that manages the accounts. A gateway has it if the scenario names a number of those.
+func (p *Plan) OwnerKey() string { return p.APIKey + "_owner" }
+
 // WebhookAddress is where the gateways post their events for the route's load, or empty if they do not.
 func (p *Plan) WebhookAddress() string {
 	if !p.Scenario.HasWebhook() {
@@ -82,8 +85,12 @@ func (w *wiring) gatewayConfig(m Member) any {
 			config.Webhooks = append(config.Webhooks, notify.Config{Config: hook, Account: key.Account})
 		}
 	}
+	if w.Scenario.Gateway.Accounts > 0 { // With an owner, a recovery ends only once that has confirmed the keys.
+		config.APIKeys = append(config.APIKeys, intake.APIKey{Name: "owner", SHA256: intake.HashSecret(w.OwnerKey()), Scopes: append([]intake.Scope{intake.Owner}, intake.Scopes...)})
+	}
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
+	config.MaxQueue.Duration, config.SendRate = cmp.Or(w.Scenario.Gateway.MaxQueue.Duration, config.MaxQueue.Duration), cmp.Or(w.Scenario.Gateway.SendRate, config.SendRate)
 	config.PublicOrders = &intake.PublicOrders{
 		Origins:    []string{"http://127.0.0.1:*", "http://localhost:*"},
 		Directions: []protocol.Direction{protocol.Deposits, protocol.Payouts}, DailyOrders: 10_000,

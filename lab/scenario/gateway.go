@@ -41,11 +41,14 @@ func (s *Scenario) TreasuryUser() User { return User(math.MaxUint32 - uint32(s.r
 
 // GatewaySettings describe the company's gateway.
 type GatewaySettings struct {
-	Float     uint64   `toml:"float,omitempty"`     // whole units
-	Database  string   `toml:"database,omitempty"`  // empty is PostgreSQL
-	Replicas  int      `toml:"replicas,omitempty"`  // zero: two, or one on SQLite
-	Accounts  int      `toml:"accounts,omitempty"`  // zero: one
-	Retention Duration `toml:"retention,omitempty"` // zero leaves it to the gateway
+	Float    uint64 `toml:"float,omitempty"`    // whole units
+	Database string `toml:"database,omitempty"` // empty is PostgreSQL
+	Replicas int    `toml:"replicas,omitempty"` // zero: two, or one on SQLite
+	Accounts int    `toml:"accounts,omitempty"` // zero: one
+	// Zero leaves each of these to the gateway.
+	Retention Duration `toml:"retention,omitempty"`
+	MaxQueue  Duration `toml:"max_queue,omitempty"`
+	SendRate  int      `toml:"send_rate,omitempty"`
 	// FollowEvents has the load read every event as it appears, for the checker to judge. It is off by default because it
 	// takes CPU from a measured run. Turn it on to test faults (journal/gateway-power-cuts.md).
 	FollowEvents bool `toml:"follow_events,omitempty"`
@@ -92,6 +95,7 @@ type Request struct {
 	RepeatAfter time.Duration
 	Number      uint64 // of a burn, in its owner's window; from 1
 	Account     int    // that sends the request; from 0
+	IsFlood     bool
 }
 
 // intoRequest makes a draft a request to the gateway. Half of the copies race their originals.
@@ -110,11 +114,17 @@ func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *r
 func (s *Scenario) numberRequests(chain protocol.Side, drafts []draft) {
 	random, numbers := s.stream(chain, forAccounts), map[User]uint64{}
 	upTo := []float64{1} // the sums of the first accounts' weights, of which the nth is 1/n
-	for n := 2; n <= s.Gateway.Accounts; n++ {
+	others := s.Gateway.Accounts
+	if slices.ContainsFunc(s.Traffic, func(p Phase) bool { return p.Flood > 0 }) {
+		others--
+	}
+	for n := 2; n <= others; n++ {
 		upTo = append(upTo, upTo[n-2]+1/float64(n))
 	}
 	for i := range drafts {
-		if d := &drafts[i]; d.ViaGateway {
+		if d := &drafts[i]; d.IsFlood {
+			d.Account = others
+		} else if d.ViaGateway {
 			if d.Account, _ = slices.BinarySearch(upTo, random.Float64()*upTo[len(upTo)-1]); chain == protocol.Brindle {
 				numbers[d.Sender]++
 				d.Number = numbers[d.Sender]
@@ -147,6 +157,8 @@ func (p Phase) validateVia() *keyError {
 		return badKey("via", "excludes batch_deposits and batch_burns, because the gateway makes its own batches")
 	case isDirect && p.InstantShare != 0:
 		return badKey("instant_share", "needs via = %q", ViaGateway)
+	case isDirect && p.Flood != 0, p.Flood < 0:
+		return badKey("flood", "needs via = %q, and may not be negative", ViaGateway)
 	case isDirect && p.RetryShare != 0:
 		return badKey("retry_share", "needs via = %q", ViaGateway)
 	}

@@ -135,6 +135,8 @@ type Phase struct {
 	Via          string  `toml:"via,omitempty"`
 	InstantShare float64 `toml:"instant_share,omitempty"` // of the deposits of up to 1,000
 	RetryShare   float64 `toml:"retry_share,omitempty"`   // of requests, which are also sent to another replica
+	// Flood is further deposits a second, which the last account sends. It gives up each that gets 429.
+	Flood float64 `toml:"flood,omitempty"`
 }
 
 // Band is a range of whole amounts, drawn log-uniformly.

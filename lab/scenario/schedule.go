@@ -138,9 +138,9 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 	companies := s.stream(chain, forCompanies)
 	newcomers := s.stream(chain, forNewcomers)
 	requests, speeds := s.stream(chain, forRequests), s.stream(chain, forSpeeds)
-	users := s.population()
+	floods, users := s.stream(chain, forFloods), s.population()
 	for i, phase := range s.Traffic {
-		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
+		rate, refusedShare, batched := phase.Deposits+phase.Flood, phase.StuckShare, phase.BatchDeposits
 		if chain == protocol.Brindle {
 			rate, refusedShare, batched = phase.Burns, phase.BlockedShare, phase.BatchBurns
 		}
@@ -160,6 +160,7 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 			}
 			if phase.Via == ViaGateway {
 				s.intoRequest(&d, phase, chain, requests)
+				d.IsFlood = chain == protocol.Ashgrove && floods.Float64()*rate < phase.Flood
 			}
 			d.IsFast = chain == protocol.Ashgrove && speeds.Float64() < phase.FastShare && d.Amount <= largestInstant && !d.Instant
 			if chain == protocol.Brindle && s.Users.Partners > 0 {
@@ -195,6 +196,7 @@ const (
 	forSpeeds
 	forAccounts
 	forOnward
+	forFloods
 )
 
 // stream returns one of the random streams of one of the route's ledgers. No other ledger, and no other route, draws from it.

@@ -73,7 +73,10 @@ func (s *Scenario) Validate() error {
 			return badKey("at", "must be later than its route's phase before it").within("traffic[%d]", i)
 		}
 		began[phase.routeName()] = phase.At.Duration
-		transfers += (phase.Deposits + phase.Burns + phase.Onward) * max(0, s.phaseEnd(i)-phase.At.Duration).Seconds()
+		if phase.Flood > 0 && s.Gateway.Accounts < 2 {
+			return badKey("gateway.accounts", "must be at least 2 for a flood")
+		}
+		transfers += (phase.Deposits + phase.Flood + phase.Burns + phase.Onward) * max(0, s.phaseEnd(i)-phase.At.Duration).Seconds()
 	}
 	if transfers > maxTransfers {
 		return badKey("duration", "the traffic comes to %.0f transfers, and a run holds at most %d", transfers, maxTransfers)
@@ -180,7 +183,7 @@ func (p Phase) validate() *keyError {
 		total += band.Share
 	}
 	// Thirds written as 0.33 should do.
-	if p.Deposits+p.Burns+p.Onward > 0 && math.Abs(total-1) > 0.02 {
+	if p.Deposits+p.Flood+p.Burns+p.Onward > 0 && math.Abs(total-1) > 0.02 {
 		return badKey("amounts", "the shares add up to %g, not 1", total)
 	}
 	return cmp.Or(checkShare("stuck_share", p.StuckShare), checkShare("blocked_share", p.BlockedShare), checkShare("new_share", p.NewShare),

@@ -15,7 +15,9 @@ export type PaymentRequest = GatewaySchemas['Keyed']
 /** Each end is a `Date`, a UTC date such as `2027-01-31`, or an RFC 3339 time. The period stops just before `to`. */
 type Period = { from: Date | string; to: Date | string }
 type Result = GatewaySchemas['Result']
-type Filter = operations['listPayments']['parameters']['query']
+type ManagedAccount = GatewaySchemas['ManagedAccount']
+type Query<Operation extends keyof operations> = operations[Operation]['parameters']['query']
+type Filter = Query<'listPayments'>
 
 export type GatewayConfig = {
   /** The gateway's replicas. */
@@ -23,6 +25,8 @@ export type GatewayConfig = {
   apiKey: string
   /** The route of each payment that names none, of `account` and of statements. The default is the gateway's first. */
   route?: string
+  /** With the owner's API key, each call acts for this account, and sees only what that would. */
+  account?: string
   /** The milliseconds to wait for one replica before asking the next. The default is 5,000. */
   attemptTimeout?: number
 }
@@ -66,6 +70,8 @@ const [firstBackoff, maxBackoff, waitEvery] = [50, 1000, 500]
 /** It is longer than a gateway works on a statement. */
 const statementTimeout = 60_000
 
+/** Has a change made once, however often its request is repeated. */
+const once = () => ({ header: { 'Idempotency-Key': crypto.randomUUID() } })
 const textOf = (time: Date | string) => (time instanceof Date ? time.toISOString() : time)
 const periodParams = ({ from, to }: Period, route?: string) => ({ query: { route, from: textOf(from), to: textOf(to) } })
 /** A proxy says 404 while it has no route to its replica, and when it lacks the page for a 502 or a 504. */
@@ -92,7 +98,7 @@ export class Gateway {
   readonly #route?: string
   readonly #turns = new Semaphore(maxOpenRequests)
 
-  constructor({ urls, apiKey, route, attemptTimeout = 5000 }: GatewayConfig) {
+  constructor({ urls, apiKey, route, account, attemptTimeout = 5000 }: GatewayConfig) {
     this.#replicas = [urls].flat().map((url) => String(url).replace(/\/$/, ''))
     const [baseUrl] = this.#replicas
     if (!apiKey || !baseUrl || !this.#replicas.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
@@ -102,8 +108,9 @@ export class Gateway {
     }
     this.#attemptTimeout = attemptTimeout
     this.#route = route
+    const headers = { Authorization: `Bearer ${apiKey}`, 'Trestle-Account': account }
     // A redirect would turn a POST into a GET, whose success would pass for a payment.
-    this.#client = createClient<paths>({ baseUrl, redirect: 'manual', headers: { Authorization: `Bearer ${apiKey}` } })
+    this.#client = createClient<paths>({ baseUrl, redirect: 'manual', headers })
   }
 
   /** Returns once the gateway has the payment on disk. However often it is called with one key, one payment is made. */
@@ -203,6 +210,69 @@ export class Gateway {
       const payment = await this.get(id, { signal })
       if (['succeeded', 'refunded', 'voided', 'failed', 'cancelled', ...until].includes(payment.status)) return payment
     }
+  }
+
+  /** Makes an account that has no key yet. This and the methods below need the owner's API key. */
+  createAccount(body: GatewaySchemas['AccountRequest'], options: Abortable = {}): Promise<ManagedAccount> {
+    const params = once()
+    return this.#call((to) => this.#client.POST('/v1/accounts', { ...to, params, body }), options)
+  }
+
+  /** Suspends or resumes an account, or replaces its limits. */
+  updateAccount(account: string, body: GatewaySchemas['AccountUpdate'], options: Abortable = {}): Promise<ManagedAccount> {
+    const params = { ...once(), path: { account } }
+    return this.#call((to) => this.#client.POST('/v1/accounts/{account}', { ...to, params, body }), options)
+  }
+
+  getAccount(account: string, options: Abortable = {}): Promise<ManagedAccount> {
+    return this.#call((to) => this.#client.GET('/v1/accounts/{account}', { ...to, params: { path: { account } } }), options)
+  }
+
+  /** Returns one page. Pass its `next` as `cursor` for the following one. */
+  listAccounts(query: Query<'listAccounts'> = {}, options: Abortable = {}): Promise<GatewaySchemas['ManagedAccounts']> {
+    return this.#call((to) => this.#client.GET('/v1/accounts', { ...to, params: { query } }), options)
+  }
+
+  /** Returns a new API key with its `secret`, which the gateway does not keep. */
+  issueKey(account: string, body: GatewaySchemas['KeyRequest'], options: Abortable = {}): Promise<GatewaySchemas['Key']> {
+    const params = { ...once(), path: { account } }
+    return this.#call((to) => this.#client.POST('/v1/accounts/{account}/keys', { ...to, params, body }), options)
+  }
+
+  revokeKey(account: string, id: string, options: Abortable = {}): Promise<GatewaySchemas['Key']> {
+    const params = { ...once(), path: { account, id } }
+    return this.#call((to) => this.#client.POST('/v1/accounts/{account}/keys/{id}/revoke', { ...to, params }), options)
+  }
+
+  /** Adds or changes a webhook, and returns it with its `secret`. A new one gets the events from now on. */
+  setWebhook(
+    account: string,
+    name: string,
+    body: GatewaySchemas['WebhookRequest'],
+    options: Abortable = {},
+  ): Promise<GatewaySchemas['Webhook']> {
+    const params = { ...once(), path: { account, name } }
+    return this.#call((to) => this.#client.PUT('/v1/accounts/{account}/webhooks/{name}', { ...to, params, body }), options)
+  }
+
+  removeWebhook(account: string, name: string, options: Abortable = {}): Promise<ManagedAccount> {
+    const params = { ...once(), path: { account, name } }
+    return this.#call((to) => this.#client.DELETE('/v1/accounts/{account}/webhooks/{name}', { ...to, params }), options)
+  }
+
+  /** Lets API keys work again after a recovery, if `version` is that of the present list of accounts. */
+  confirmAccounts(version: number, options: Abortable = {}): Promise<GatewaySchemas['AccountChange']> {
+    const params = once()
+    return this.#call((to) => this.#client.POST('/v1/account-confirmations', { ...to, params, body: { version } }), options)
+  }
+
+  /** Returns up to 1,000 entries of the log of who changed what, oldest first. */
+  async accountChanges(
+    query: Query<'listAccountChanges'> = {},
+    options: Abortable = {},
+  ): Promise<GatewaySchemas['AccountChange'][]> {
+    const params = { query: { limit: 1000, ...query } }
+    return (await this.#call((to) => this.#client.GET('/v1/account-changes', { ...to, params }), options)).changes
   }
 
   async #call<Body>(ask: (to: Attempt) => Promise<Answer<Body>>, options: CallOptions): Promise<Body> {

@@ -44,6 +44,29 @@ test("a gateway's client", { concurrency: true }, async (t) => {
       await assert.rejects(gateway.create({ ...request, idempotency_key: undefined as never }), { field: 'idempotency_key' })
     }),
 
+    t.test("manages a partner's account", async () => {
+      const ownerKey = process.env.OWNER_KEY ?? ''
+      const owner = new Gateway({ urls: url, apiKey: ownerKey })
+      await owner.createAccount({ name: 'acme', limits: { daily_amount: '50' } })
+      await assert.rejects(owner.createAccount({ name: 'acme' }), { code: 'already_exists', field: 'name' })
+      const key = await owner.issueKey('acme', { name: 'app', scopes: ['pay', 'read'] })
+      const partner = new Gateway({ urls: url, apiKey: key.secret ?? '' })
+      const { id } = await partner.create({ idempotency_key: 'once', recipient: stranger().address, amount: '2' })
+      const { payments } = await new Gateway({ urls: url, apiKey: ownerKey, account: 'acme' }).list()
+      assert.deepEqual([payments.length, payments[0]?.id], [1, id])
+      await assert.rejects(gateway.get(id), { code: 'payment_unknown' })
+
+      await owner.createAccount({ name: 'idle' })
+      assert.match((await owner.setWebhook('idle', 'books', { url, allow_private: true })).secret ?? '', /^whsec_/)
+      assert.deepEqual((await owner.removeWebhook('idle', 'books')).webhooks, [])
+      await owner.updateAccount('acme', { suspended: true })
+      await assert.rejects(partner.get(id), { code: 'forbidden' })
+      await owner.revokeKey('acme', key.id)
+      assert.ok((await owner.getAccount('acme')).keys[0]?.revoked)
+      await owner.confirmAccounts((await owner.listAccounts()).version)
+      assert.equal((await owner.accountChanges({ account: 'acme' })).length, 4)
+    }),
+
     t.test('gets a statement, and its lines with the references', async () => {
       const from = new Date(Date.now() - 60_000)
       const request = { idempotency_key: 'booked', recipient: stranger().address, amount: '4', reference: '=rent' }

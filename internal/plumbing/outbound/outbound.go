@@ -15,6 +15,8 @@ const (
 	pingTimeout = 4 * time.Second
 )
 
+const dialTimeout = 30 * time.Second
+
 // Ping makes a transport drop a silent HTTP/2 connection. A request that times out ends only its stream, so every retry would
 // use the same one. Call it only for a library that insists on making its own transport.
 func Ping(t *http.Transport) {
@@ -29,7 +31,7 @@ func PingOften(t *http.Transport) { t.HTTP2.SendPingTimeout = 2 * time.Second }
 // SECURITY: it follows no redirect. One could pass a signed request on, reach a private address, or turn a POST into a GET.
 func NewClient(changes ...func(*http.Transport)) *http.Client {
 	t := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, ForceAttemptHTTP2: true,
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, ForceAttemptHTTP2: true,
 		TLSHandshakeTimeout: 15 * time.Second, IdleConnTimeout: time.Minute,
 	}
 	Ping(t)

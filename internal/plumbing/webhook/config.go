@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 )
@@ -28,6 +29,11 @@ type Config struct {
 	MaxBodyBytes int `toml:"max_body_bytes,omitempty"`
 	// Connections is the most requests at once. One subject's events are always sent in order, and with 1, all events are.
 	Connections int `toml:"connections,omitempty"`
+
+	// A webhook that is in no file has its secrets here, and may be kept from addresses that are not public.
+	Secret       string `toml:"-"`
+	OldSecret    string `toml:"-"`
+	IsOnlyPublic bool   `toml:"-"`
 }
 
 // Files returns the paths in it, for configfile.Resolve.
@@ -35,7 +41,10 @@ func (c *Config) Files() []*string { return []*string{&c.SecretFile, &c.OldSecre
 
 // Receiver reads the webhook's secrets.
 func (c *Config) Receiver() (*Receiver, error) {
-	if c.OldSecretFile == "" {
+	if c.Secret != "" {
+		r := newReceiver(c.URL, c.IsOnlyPublic)
+		return r, cmp.Or(r.addSecret(c.Secret), r.addSecret(c.OldSecret))
+	} else if c.OldSecretFile == "" {
 		return NewReceiver(c.URL, c.SecretFile)
 	}
 	return NewReceiver(c.URL, c.SecretFile, c.OldSecretFile)

@@ -84,6 +84,13 @@ func NewSender(config Config, serviceName string, now func() time.Time, log *slo
 	}, nil
 }
 
+// Unregister removes the metrics, and closes the connections, of a Sender that no longer runs.
+func (s *Sender) Unregister(registry prometheus.Registerer) {
+	registry.Unregister(s.lag)
+	registry.Unregister(s.failures)
+	s.receiver.client.CloseIdleConnections()
+}
+
 // Run sends until ctx ends. It never gives an event up.
 func (s *Sender) Run(ctx context.Context, source Source) {
 	s.round = nil // Another replica may have gone on since the last call.

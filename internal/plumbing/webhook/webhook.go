@@ -27,6 +27,7 @@ import (
 const (
 	timeout        = 15 * time.Second
 	minSecretBytes = 24
+	secretPrefix   = "whsec_"
 )
 
 // Receiver is a URL, with the secrets that sign what is sent to it. It is safe for concurrent use.
@@ -36,23 +37,56 @@ type Receiver struct {
 	client  *http.Client
 }
 
+// NewSecret returns a random one, as the specification writes it.
+func NewSecret() string {
+	secret := make([]byte, 32)
+	_, _ = rand.Read(secret) // It never fails.
+	return secretPrefix + base64.StdEncoding.EncodeToString(secret)
+}
+
 // NewReceiver reads the secrets. Every request is signed with each of them, so that one can replace another without a gap.
 func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
-	r := &Receiver{url: url, client: outbound.NewClient(func(t *http.Transport) { t.MaxIdleConnsPerHost = mostConnections })}
-	r.client.Timeout = timeout
+	r := newReceiver(url, false)
 	for _, file := range secretFiles {
-		text, err := fsutil.ReadSecretText(file)
-		if err != nil {
+		if err := r.readSecret(file); err != nil {
 			return nil, err
 		}
-		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(text, "whsec_"))
-		if err != nil || len(secret) < minSecretBytes {
-			return nil, fmt.Errorf("the secret must be %d bytes or more in base64, as from `openssl rand -base64 32`, and that of %s is not", minSecretBytes, file)
-		}
-		signer, _ := standardwebhooks.NewWebhookRaw(secret) // This fails only for an empty secret.
-		r.signers = append(r.signers, signer)
 	}
 	return r, nil
+}
+
+func newReceiver(url string, isOnlyPublic bool) *Receiver {
+	r := &Receiver{url: url, client: outbound.NewClient(func(t *http.Transport) {
+		if t.MaxIdleConnsPerHost = mostConnections; isOnlyPublic {
+			outbound.OnlyPublic(t)
+		}
+	})}
+	r.client.Timeout = timeout
+	return r
+}
+
+func (r *Receiver) readSecret(file string) error {
+	text, err := fsutil.ReadSecretText(file)
+	if err == nil && (text == "" || r.addSecret(text) != nil) {
+		return fmt.Errorf("%w, and that of %s is not", errSecret, file)
+	}
+	return err
+}
+
+var errSecret = fmt.Errorf("the secret must be %d bytes or more in base64, as from `openssl rand -base64 32`", minSecretBytes)
+
+// addSecret does nothing if it is given no text.
+func (r *Receiver) addSecret(text string) error {
+	if text == "" {
+		return nil
+	}
+	secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(text, secretPrefix))
+	if err != nil || len(secret) < minSecretBytes {
+		return errSecret
+	}
+	signer, _ := standardwebhooks.NewWebhookRaw(secret) // This fails only for an empty secret.
+	r.signers = append(r.signers, signer)
+	return nil
 }
 
 // Ask sends JSON once, and returns the answer, which the caller closes. Each question has an ID of its own, since a receiver may

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -151,6 +152,19 @@ func (c Config) validateWebhooks() error {
 		all = append(all, hook.Config)
 	}
 	return webhook.Validate(all)
+}
+
+func (c Config) shownWebhooks() map[string][]payments.Webhook {
+	byAccount := map[string][]payments.Webhook{}
+	for _, hook := range c.Webhooks {
+		byAccount[hook.Account] = append(byAccount[hook.Account], payments.Webhook{Name: hook.Name, URL: hook.URL})
+	}
+	return byAccount
+}
+
+// HasOwner reports whether the file has an API key that manages accounts.
+func (c Config) HasOwner() bool {
+	return slices.ContainsFunc(c.APIKeys, func(key intake.APIKey) bool { return slices.Contains(key.Scopes, intake.Owner) })
 }
 
 func (c Config) validateAPIKeys() error {

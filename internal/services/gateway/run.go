@@ -133,7 +133,7 @@ func (r *Replica) Work(ctx context.Context) error {
 		tasks = append(tasks, own...)
 	}
 	r.handler.Store(new(intake.New(intake.Options{
-		DB: db, Network: r.Network, Routes: routes, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders,
+		DB: db, Network: r.Network, Routes: routes, APIKeys: r.config.APIKeys, Webhooks: r.config.shownWebhooks(), Public: r.config.PublicOrders,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate, Log: r.Log, Registry: r.Metrics,
 	}).Handler()))
 	together(ctx, tasks...)

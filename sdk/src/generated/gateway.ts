@@ -5,7 +5,10 @@ export interface paths {
     "/v1/account": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -19,10 +22,135 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/events": {
+    "/v1/account-changes": {
         parameters: {
             query?: never;
             header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Who changed which account, oldest first */
+        get: operations["listAccountChanges"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/account-confirmations": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Let API keys work again after a recovery */
+        post: operations["confirmAccounts"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** All accounts, with their keys and webhooks */
+        get: operations["listAccounts"];
+        put?: never;
+        /** Make an account */
+        post: operations["createAccount"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{account}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** One account, with its keys and webhooks */
+        get: operations["getManagedAccount"];
+        put?: never;
+        /** Suspend or resume an account, or set its limits */
+        post: operations["updateAccount"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{account}/keys": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Make an API key */
+        post: operations["issueKey"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{account}/keys/{id}/revoke": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** End an API key */
+        post: operations["revokeKey"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{account}/webhooks/{name}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        /** Add or change a webhook */
+        put: operations["setWebhook"];
+        post?: never;
+        /** Remove a webhook */
+        delete: operations["removeWebhook"];
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/events": {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -39,7 +167,10 @@ export interface paths {
     "/v1/payments": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -57,7 +188,10 @@ export interface paths {
     "/v1/payments/batch": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -74,7 +208,10 @@ export interface paths {
     "/v1/payments/{id}": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -91,7 +228,10 @@ export interface paths {
     "/v1/payments/{id}/cancel": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -108,7 +248,10 @@ export interface paths {
     "/v1/payments/{id}/decision": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -143,7 +286,10 @@ export interface paths {
     "/v1/quote": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -160,7 +306,10 @@ export interface paths {
     "/v1/statement": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -177,7 +326,10 @@ export interface paths {
     "/v1/statement/lines.csv": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -194,7 +346,10 @@ export interface paths {
     "/v1/statement/lines.json": {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -268,6 +423,7 @@ export interface components {
             /** Format: int64 */
             brindle_chain_id: number;
             float: string;
+            limits?: components["schemas"]["Limits"];
             /** Format: double */
             max_queue_seconds: number;
             queues: components["schemas"]["Queue"][];
@@ -275,8 +431,42 @@ export interface components {
             retention_seconds: number;
             route: string;
             routes: string[];
+            spent_today?: string;
             sponsor: Hex;
             treasury: Hex;
+        };
+        AccountChange: {
+            account?: string;
+            /** @enum {string} */
+            action: "account_created" | "account_updated" | "key_issued" | "key_revoked" | "webhook_set" | "webhook_removed" | "accounts_confirmed";
+            /** @description The name of the owner's API key. */
+            by: string;
+            /** @description That key's ID. */
+            by_key: string;
+            /** Format: date-time */
+            created: string;
+            key?: components["schemas"]["Key"];
+            /**
+             * Format: int64
+             * @description It is higher for each later change.
+             */
+            number: number;
+            update?: components["schemas"]["AccountUpdate"];
+            webhook?: components["schemas"]["Webhook"];
+        };
+        AccountChanges: {
+            changes: components["schemas"]["AccountChange"][];
+        };
+        AccountRequest: {
+            limits?: components["schemas"]["Limits"];
+            /** @description Up to 64 small letters, digits, hyphens and underscores. */
+            name: string;
+        };
+        AccountUpdate: {
+            /** @description They replace all of the account's limits. */
+            limits?: components["schemas"]["Limits"];
+            /** @description A suspended account's keys are refused. Its accepted payments and its webhooks go on. */
+            suspended?: boolean;
         };
         AsOf: {
             /**
@@ -365,9 +555,16 @@ export interface components {
             /** @description The gas that is no payment's share: transactions that carried none, and rounding. */
             unshared_gas_wei?: string;
         };
+        Confirmation: {
+            /**
+             * Format: int64
+             * @description That of the list which was checked.
+             */
+            version: number;
+        };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "fee_too_low" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "already_decided" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "refusal_pending" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "fee_too_low" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "already_decided" | "already_exists" | "list_changed" | "not_booked" | "period_pruned" | "payment_pruned" | "payment_unknown" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "refusal_pending" | "needs_recovery";
             field?: string;
             message: string;
             /** @description The idempotency key had been refused before, and this is that refusal again. Its cause may have passed, so try a new key. */
@@ -448,6 +645,31 @@ export interface components {
             /** Format: int64 */
             transactions: number;
         };
+        Key: {
+            /** Format: date-time */
+            created?: string;
+            id: string;
+            /** @description The replica's file declares it. */
+            in_file?: boolean;
+            /** @description They apply besides the account's. */
+            limits?: components["schemas"]["Limits"];
+            /** @description An account's keys that share a name share their daily spending, so that one can replace another. */
+            name: string;
+            /** Format: date-time */
+            revoked?: string;
+            /** @description Some of pay, sponsor, read and cancel. The account main may also have screen. */
+            scopes: string[];
+            /** @description Only the answer that issues the key has it. */
+            secret?: string;
+        };
+        KeyRequest: {
+            /** @description They apply besides the account's. */
+            limits?: components["schemas"]["Limits"];
+            /** @description An account's keys that share a name share their daily spending, so that one can replace another. */
+            name: string;
+            /** @description Some of pay, sponsor, read and cancel. The account main may also have screen. */
+            scopes: string[];
+        };
         Keyed: {
             amount?: string;
             contract_account?: boolean;
@@ -469,6 +691,17 @@ export interface components {
             row?: boolean;
             /** @enum {string} */
             speed?: "standard" | "fast" | "instant";
+        };
+        Limits: {
+            /** @description From the treasury, in a day of UTC. */
+            daily_amount?: string;
+            /**
+             * Format: int64
+             * @description For customers' orders, in a day of UTC.
+             */
+            daily_sponsored_gas?: number;
+            /** @description Of one payment from the treasury. */
+            max_amount?: string;
         };
         Line: {
             account?: string;
@@ -510,6 +743,30 @@ export interface components {
             sent_earlier?: boolean;
             source: components["schemas"]["Tx"];
             transfer?: string;
+        };
+        ManagedAccount: {
+            /**
+             * Format: date-time
+             * @description It is missing if the gateway's file made the account.
+             */
+            created?: string;
+            keys: components["schemas"]["Key"][];
+            limits: components["schemas"]["Limits"];
+            name: string;
+            suspended: boolean;
+            webhooks: components["schemas"]["Webhook"][];
+        };
+        ManagedAccounts: {
+            accounts: components["schemas"]["ManagedAccount"][];
+            /** @description The cursor of the next page, if there is one. */
+            next?: string;
+            /** @description The database has lost data, so no API key works until the owner confirms this list. */
+            unconfirmed: boolean;
+            /**
+             * Format: int64
+             * @description The number of the last change to any account, or 0.
+             */
+            version: number;
         };
         Many: {
             payments: components["schemas"]["Keyed"][];
@@ -687,6 +944,25 @@ export interface components {
             block: number;
             hash: Hex;
         };
+        Webhook: {
+            all_accounts?: boolean;
+            allow_private?: boolean;
+            /** @description The replica's file declares it, and only that can change it. */
+            in_file?: boolean;
+            name: string;
+            /** @description Only the answer that sets the webhook has it. */
+            secret?: string;
+            url: string;
+        };
+        WebhookRequest: {
+            /** @description It gets every account's events. Only the account main may have this. */
+            all_accounts?: boolean;
+            /** @description It may reach the gateway's own network, and other addresses that are not public. */
+            allow_private?: boolean;
+            /** @description Replaces the secret. For 24 hours, requests are signed with the old one too. */
+            new_secret?: boolean;
+            url: string;
+        };
     };
     responses: never;
     parameters: never;
@@ -702,7 +978,10 @@ export interface operations {
                 /** @description The route's name. Without it, the network's first. */
                 route?: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -737,6 +1016,458 @@ export interface operations {
             };
         };
     };
+    listAccountChanges: {
+        parameters: {
+            query?: {
+                /** @description Without it, the changes of all accounts are listed. */
+                account?: string;
+                /** @description The number of the last change that you have. */
+                after?: number;
+                limit?: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["AccountChanges"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    confirmAccounts: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Confirmation"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["AccountChange"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    listAccounts: {
+        parameters: {
+            query?: {
+                limit?: number;
+                /** @description The next of the page before. */
+                cursor?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ManagedAccounts"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    createAccount: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["AccountRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ManagedAccount"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    getManagedAccount: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ManagedAccount"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    updateAccount: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["AccountUpdate"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ManagedAccount"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    issueKey: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["KeyRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Key"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    revokeKey: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Key"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    setWebhook: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+                name: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["WebhookRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Webhook"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    removeWebhook: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description With one, the change is made once, however often its request is repeated. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The company's own is main. */
+                account: string;
+                name: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ManagedAccount"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
     listEvents: {
         parameters: {
             query?: {
@@ -744,7 +1475,10 @@ export interface operations {
                 after?: number;
                 limit?: number;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -797,7 +1531,10 @@ export interface operations {
                 /** @description The next of the page before. A page may be short or empty and still have one. */
                 cursor?: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -836,6 +1573,8 @@ export interface operations {
         parameters: {
             query?: never;
             header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
                 /** @description Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each, and none once it has been refused. */
                 "Idempotency-Key"?: string;
             };
@@ -880,7 +1619,10 @@ export interface operations {
     createPayments: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -922,7 +1664,10 @@ export interface operations {
     getPayment: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path: {
                 id: string;
             };
@@ -962,7 +1707,10 @@ export interface operations {
     cancelPayment: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path: {
                 id: string;
             };
@@ -1002,7 +1750,10 @@ export interface operations {
     decidePayment: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path: {
                 id: string;
             };
@@ -1135,7 +1886,10 @@ export interface operations {
                 /** @description In dollars, such as 12.50. */
                 amount: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -1180,7 +1934,10 @@ export interface operations {
                 /** @description The first second after it. */
                 to: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -1225,7 +1982,10 @@ export interface operations {
                 /** @description The first second after it. */
                 to: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };
@@ -1272,7 +2032,10 @@ export interface operations {
                 /** @description The first second after it. */
                 to: string;
             };
-            header?: never;
+            header?: {
+                /** @description With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts. */
+                "Trestle-Account"?: string;
+            };
             path?: never;
             cookie?: never;
         };

@@ -28,6 +28,7 @@ type leader struct {
 	tasks     sync.WaitGroup
 	carriers  [len(store.Queues)]Carrier
 	followers [len(store.Queues)]*follower
+	shares    [len(protocol.Sides)]shares
 	// inheriting counts the carriers whose inherited batches are not all followed yet.
 	inheriting atomic.Int64
 	doubts     int64 // as recheck last counted them

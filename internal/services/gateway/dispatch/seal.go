@@ -153,6 +153,7 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 		return q.afterFailedSeal(err)
 	}
 	q.take(term, false, sealed...)
+	q.countShares(sealed, allowed)
 	q.screen.forget(plan)
 	q.metrics.noteSealed(q.queue, plan, time.Since(began))
 	if q.most = min(2*q.most, q.page); isMore || len(unasked) > 0 {
@@ -191,9 +192,15 @@ func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Paymen
 	default:
 		queued, err = q.term.Due(ctx, q.queue, q.most)
 	}
-	switch isMore = len(queued) == q.most; {
+	isMore, isEmpty := len(queued) == q.most, len(queued) == 0
+	if q.fresh == nil {
+		var mayGoOn bool
+		queued, mayGoOn = q.withinShares(queued)
+		isMore = isMore && mayGoOn
+	}
+	switch {
 	case err != nil:
-	case len(queued) == 0:
+	case isEmpty:
 		q.heldSince, q.screening = time.Time{}, nil
 		reason := q.stall()
 		if q.isCutOff(q.queue.Source()) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
@@ -45,9 +46,11 @@ type APIKey struct {
 	DailySponsoredGas *uint64 `toml:"daily_sponsored_gas,omitempty"`
 }
 
+const secretPrefix = "trestle_"
+
 // NewAPIKey returns a random secret, and the table that accepts it.
 func NewAPIKey(name string, scopes ...Scope) (secret string, key APIKey) {
-	secret = "trestle_" + rand.Text()
+	secret = secretPrefix + rand.Text()
 	return secret, APIKey{Name: name, SHA256: HashSecret(secret), Scopes: scopes}
 }
 
@@ -83,7 +86,9 @@ var accountName = regexp.MustCompile(`^[a-z0-9_-]{0,64}$`)
 
 // CheckAccount refuses what cannot name an account. Two spellings of one name would be two accounts.
 func CheckAccount(name string) error {
-	if !accountName.MatchString(name) {
+	if name == payments.MainAccount {
+		return fmt.Errorf("%q is the company's own account, so leave account out", name)
+	} else if !accountName.MatchString(name) {
 		return fmt.Errorf("%.80q cannot name an account: use up to 64 small letters, digits, hyphens and underscores", name)
 	}
 	return nil
@@ -92,6 +97,22 @@ func CheckAccount(name string) error {
 // Limits returns the key's name and limits, as the API shows them.
 func (k APIKey) Limits() payments.APIKey {
 	return payments.APIKey{Name: k.Name, Account: k.Account, MaxAmount: orZero(k.MaxAmount), DailyAmount: orZero(k.DailyAmount), DailySponsoredGas: orZero(k.DailySponsoredGas)}
+}
+
+func (k APIKey) request() payments.KeyRequest {
+	request := payments.KeyRequest{Name: k.Name, Limits: payments.Limits{MaxAmount: k.MaxAmount, DailyAmount: k.DailyAmount, DailySponsoredGas: k.DailySponsoredGas}}
+	for _, scope := range k.Scopes {
+		request.Scopes = append(request.Scopes, string(scope))
+	}
+	return request
+}
+
+func apiKeyOf(key *store.Key) APIKey {
+	k := APIKey{Name: key.Name, SHA256: key.SHA256, MaxAmount: key.Limits.MaxAmount, DailyAmount: key.Limits.DailyAmount, DailySponsoredGas: key.Limits.DailySponsoredGas}
+	for _, scope := range key.Scopes {
+		k.Scopes = append(k.Scopes, Scope(scope))
+	}
+	return k
 }
 
 func isZero[T ~uint64](limit *T) bool { return limit != nil && *limit == 0 }

@@ -13,8 +13,8 @@ import (
 
 // cancel uses the database only in its caller's turns, and holds none while it waits for the ledger.
 func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, error) {
-	own := s.cancels[callerOf(ctx).Name]
-	shown, err := inTurn(own, s.get)(ctx, input)
+	own := s.turnsOf(holder{s.cancels, callerOf(ctx).Account, callerOf(ctx).Name})
+	shown, err := taking(own, s.get)(ctx, input)
 	if err != nil {
 		return shown, err
 	}
@@ -23,7 +23,7 @@ func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, 
 		return payments.Payment{}, refused
 	}
 	id := store.KeyID(shown)
-	shown, err = inTurn(own, route.storeCancellation)(ctx, &id)
+	shown, err = taking(own, route.storeCancellation)(ctx, &id)
 	if shown.Status == payments.Cancelled || shown.Status == payments.Failed || shown.Reason.Code == payment.Cancelling && err == nil {
 		err = cmp.Or(route.awaitWitness(ctx, own, id), err)
 	}
@@ -47,7 +47,7 @@ func (r *Route) storeCancellation(ctx context.Context, id *store.ID) (none payme
 // awaitWitness returns nil once a payment's end, or the withholding of its order, may be confirmed.
 func (r *Route) awaitWitness(ctx context.Context, own turns, id store.ID) error {
 	const lookEvery = 100 * time.Millisecond
-	look := inTurn(own, func(ctx context.Context, id *store.ID) (bool, error) { return r.Store.AwaitsWitness(ctx, *id) })
+	look := taking(own, func(ctx context.Context, id *store.ID) (bool, error) { return r.Store.AwaitsWitness(ctx, *id) })
 	for {
 		if isHeld, err := look(ctx, &id); (!isHeld || err != nil) && ctx.Err() == nil {
 			return err

@@ -153,13 +153,14 @@ func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (p
 
 	queue := queueOf(request)
 	submission := store.Submission{
-		Payment: store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: lastChain, Caller: caller.Name},
-		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
+		Payment:      store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: lastChain, Caller: caller.Name},
+		Daily:        store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
+		AccountDaily: store.Spending{Amount: orZero(caller.accountLimits.DailyAmount), Gas: orZero(caller.accountLimits.DailySponsoredGas)},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
 	}
-	if refused := cmp.Or(route.checkWitnessed(), checkUnjoined(key), s.admit(route, caller, request, now), s.checkRoom(route, queue, now)); refused != nil {
+	if refused := cmp.Or(route.checkWitnessed(), checkUnjoined(key), s.admit(route, caller, request, now), s.checkRoom(route, caller.Account, queue, now)); refused != nil {
 		submission.Refusal = refused
 	}
 	return prepared{submission, route}, nil

@@ -29,6 +29,8 @@ var statuses = map[payments.Code]int{
 	payments.ReferenceInUse:      http.StatusConflict,
 	payments.NotCancellable:      http.StatusConflict,
 	payments.AlreadyDecided:      http.StatusConflict,
+	payments.AlreadyExists:       http.StatusConflict,
+	payments.ListChanged:         http.StatusConflict,
 	payments.NotBooked:           http.StatusConflict,
 	payments.EventsPruned:        http.StatusGone,
 	payments.PaymentPruned:       http.StatusGone,

@@ -34,18 +34,19 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	api.OpenAPI().Paths[one.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Request](api)
 
 	many := operation(api, "createPayments", http.MethodPost, "/v1/payments/batch", "Make many payments, each with its own key and result")
-	many.MaxBodyBytes, many.Middlewares = maxManyBytes, s.inCallersTurn(manyAtOnce)
+	many.MaxBodyBytes, many.Middlewares = maxManyBytes, inCallersTurn(manyAtOnce)
 	handle(s, api, many, s.createMany, Pay, Sponsor)
 	api.OpenAPI().Paths[many.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Many](api)
 
 	gets := make(turns, getsAtOnce)
-	handle(s, api, operation(api, "listPayments", http.MethodGet, "/v1/payments", "Payments, newest first"), inTurn(s.lists, s.list), Read)
+	handle(s, api, operation(api, "listPayments", http.MethodGet, "/v1/payments", "Payments, newest first"), inTurn(s.lists, s.listSealed), Read)
 	handle(s, api, operation(api, "getPayment", http.MethodGet, "/v1/payments/{id}", "The payment that has an ID"), inTurn(gets, s.get), Read)
 	handle(s, api, operation(api, "cancelPayment", http.MethodPost, "/v1/payments/{id}/cancel", "Cancel a payment that is still queued"), s.cancel, Cancel)
 	s.registerDecision(api)
 	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), inTurn(s.lists, s.events), Read)
 	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), inTurn(gets, s.account), Read)
 	s.registerQuote(api)
+	s.registerManagement(api)
 	s.registerPublic(api)
 	s.registerStatements(api)
 	httpapi.DescribeWebhook[payments.Events](api)
@@ -76,17 +77,24 @@ func handleWithin[Input, Body any](
 	}
 	op.Middlewares = append(huma.Middlewares{before(func(ctx context.Context) *refusal { return callerOf(ctx).require(scopes...) })}, op.Middlewares...)
 	huma.Register(api, op, func(ctx context.Context, input *Input) (*httpapi.Reply[Body], error) {
-		if err := s.checkAnyOpen(); err != nil {
-			return nil, s.explain(err)
-		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		body, err := answer(ctx, input)
+		caller, refused := s.admitCaller(ctx, scopes[0] == Owner)
+		if refused != nil {
+			return nil, refused
+		}
+		body, err := answer(withCaller(ctx, caller), input)
 		if err != nil {
 			return nil, s.explain(err)
 		}
 		return &httpapi.Reply[Body]{Body: body}, nil
 	})
+	if item := api.OpenAPI().Paths[op.Path]; scopes[0] != Owner && op.Path != publicPath && item.Parameters == nil {
+		item.Parameters = []*huma.Param{{
+			Name: payments.AccountHeader, In: "header", Schema: httpapi.SchemaOf[string](api),
+			Description: "With the owner's API key: the account for which the request acts. Without it, the owner reads all accounts.",
+		}}
+	}
 }
 
 // before returns a middleware that can refuse a request whose body has yet to be read.
@@ -104,15 +112,12 @@ func before(check func(context.Context) *refusal) func(huma.Context, func(huma.C
 }
 
 // inCallersTurn returns the middlewares that let a number of each API key's requests through at a time.
-func (s *Server) inCallersTurn(atOnce int) huma.Middlewares {
-	byName := map[string]turns{}
-	for _, key := range s.keys {
-		byName[key.Name] = make(turns, atOnce)
-	}
+func inCallersTurn(atOnce int) huma.Middlewares {
+	kind := make(turns, atOnce)
 	return huma.Middlewares{
-		before(func(ctx context.Context) *refusal { return byName[callerOf(ctx).Name].take(ctx) }),
+		before(func(ctx context.Context) *refusal { return callerOf(ctx).turnsOfKey(kind).take(ctx) }),
 		func(ctx huma.Context, next func(huma.Context)) {
-			defer byName[callerOf(ctx.Context()).Name].end()
+			defer callerOf(ctx.Context()).turnsOfKey(kind).end()
 			next(ctx)
 		},
 	}

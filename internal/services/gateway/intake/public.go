@@ -103,7 +103,7 @@ func (s *Server) guardPublic(next http.Handler) http.Handler {
 			refuse(payments.Unavailable, "", takesNoOrders).write(w)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, publicCaller)))
+		next.ServeHTTP(w, r.WithContext(withCaller(r.Context(), publicCaller)))
 	}))
 }
 

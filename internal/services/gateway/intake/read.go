@@ -97,7 +97,13 @@ func (s *Server) getByKey(ctx context.Context, routeName, key string) (payments.
 }
 
 func (s *Server) events(ctx context.Context, input *eventsInput) (payments.Events, error) {
-	events, err := s.DB.EventsOf(ctx, callerOf(ctx).Account, input.After, input.Limit)
+	read := s.DB.Events
+	if account := callerOf(ctx).Visible(); account != nil {
+		read = func(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
+			return s.DB.EventsOf(ctx, *account, after, limit)
+		}
+	}
+	events, err := read(ctx, input.After, input.Limit)
 	return payments.Events{Events: append([]payments.Event{}, events...)}, err
 }
 
@@ -112,14 +118,13 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 		Treasury: route.Treasury, Sponsor: route.Sponsor, Balances: route.Balances(), Float: route.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
 		APIKey: caller.Limits(), BrindleChainID: route.Brindle.ChainID, BackedToken: route.Brindle.Token,
 	}
-	for _, scope := range caller.Scopes {
-		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))
-	}
-	spent, err := s.DB.SpentToday(ctx, caller.Account, caller.Name)
-	if err != nil {
+	account.APIKey.Scopes, account.Limits = caller.request().Scopes, caller.accountLimits
+	byKey, err := s.DB.SpentToday(ctx, caller.Account, caller.Name)
+	byAccount, other := s.DB.SpentToday(ctx, caller.Account, store.WholeAccount)
+	if err := cmp.Or(err, other); err != nil {
 		return account, err
 	}
-	account.APIKey.SpentToday = spent.Amount
+	account.APIKey.SpentToday, account.SpentToday = byKey.Amount, byAccount.Amount
 	if caller.Account != "" { // The rest is the company's own.
 		account.Balances, account.Queues = nil, []payments.Queue{}
 		return account, nil

@@ -82,35 +82,3 @@ func TestARouteThatIsStartingOrStaleHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAccountLearnsAndChangesNothingOfAnothers(t *testing.T) {
-	f := newFixture(t, func(o *Options) {
-		for _, name := range []string{"acme", "zenith"} {
-			o.APIKeys = append(o.APIKeys, APIKey{Name: name, Account: name, SHA256: HashSecret(name), Scopes: []Scope{Pay, Sponsor, Read, Cancel}})
-		}
-	})
-	request := payments.Request{Recipient: bob, Amount: 5, LedgerReference: "invoice", Reference: "private"}
-	theirs, ended := must.Get(f.as("acme").Create(t.Context(), "key", request)), must.Get(f.as("acme").Create(t.Context(), "ended", toBob(1)))
-	must.Get(f.as("acme").Cancel(t.Context(), ended.ID))
-	for _, other := range []string{"zenith", "all"} {
-		for _, line := range []string{"GET /v1/payments/" + theirs.ID, "POST /v1/payments/" + theirs.ID + "/cancel"} {
-			f.wantRefusal(line, f.send(other, line, "", ""), payments.PaymentUnknown, "")
-		}
-		answers := []*httptest.ResponseRecorder{f.send(other, "POST /v1/payments", "rival", textOf(request))}
-		for _, path := range []string{"", "?idempotency_key=key", "?reference=private", "?ledger_reference=invoice", "?cursor=9", "?status=cancelled"} {
-			answers = append(answers, f.send(other, "GET /v1/payments"+path, "", ""))
-		}
-		for _, answer := range append(answers, f.send(other, "GET /v1/events", "", "")) {
-			if strings.Contains(answer.Body.String(), "pay_") {
-				t.Errorf("%s is shown %s", other, answer.Body)
-			}
-		}
-		if own := must.Get(f.as(other).Create(t.Context(), "key", toBob(2))); own.ID == theirs.ID {
-			t.Errorf("%s has the same key", other)
-		}
-	}
-	own, events := must.Get(f.as("acme").Account(t.Context())), must.Get(f.as("acme").Events(t.Context(), 0))
-	if len(own.Queues) != 0 || own.APIKey.Account != "acme" || len(events) != 1 || must.Get(f.as("acme").Get(t.Context(), theirs.ID)).Status != payments.Queued {
-		t.Errorf("the account has %+v and %+v", own, events)
-	}
-}

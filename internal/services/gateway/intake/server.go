@@ -1,10 +1,9 @@
 package intake
 
 import (
-	"context"
 	"log/slog"
 	"net/http"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,8 +25,10 @@ type Options struct {
 	DB      *store.DB
 	Network protocol.Network
 	// Routes are those of the Network that the replica serves.
-	Routes    []*Route
+	Routes []*Route
+	// APIKeys and Webhooks are those of the replica's file. The Webhooks are by account, and only shown.
 	APIKeys   []APIKey
+	Webhooks  map[string][]payments.Webhook
 	Public    *PublicOrders // or nil
 	Retention time.Duration
 	// A queue is full when it takes longer than MaxQueue to send, at SendRate payments a second.
@@ -41,22 +42,19 @@ type Options struct {
 // Server answers the requests of one replica.
 type Server struct {
 	Options
-	keys    map[string]*APIKey // by SHA256
-	warning rate.Sometimes
-	lists   turns
-	// cancels has the turns of each API key, by its name.
-	cancels map[string]turns
+	file           *declared
+	warning        rate.Sometimes
+	lists, cancels turns
+	// ownTurns has the turns of each holder.
+	ownTurns sync.Map
 }
 
 // New returns a server. Its caller must call each route's Refresh a few times a second.
 func New(options Options) *Server {
-	s := &Server{Options: options, keys: map[string]*APIKey{}, warning: rate.Sometimes{Interval: 10 * time.Second}, lists: make(turns, listsAtOnce)}
-	s.cancels = map[string]turns{}
-	for _, key := range options.APIKeys {
-		s.cancels[key.Name] = make(turns, cancelsAtOnce)
-		s.keys[strings.ToLower(key.SHA256)] = &key
+	return &Server{
+		Options: options, file: declare(options.APIKeys, options.Webhooks), warning: rate.Sometimes{Interval: 10 * time.Second},
+		lists: make(turns, listsAtOnce), cancels: make(turns, cancelsAtOnce),
 	}
-	return s
 }
 
 // Handler serves the API.
@@ -83,29 +81,25 @@ func (s *Server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		switch caller := s.authenticate(r.Header.Get("Authorization")); {
-		case r.URL.Path == "/openapi.json":
+		if r.URL.Path == "/openapi.json" {
 			next.ServeHTTP(w, r)
-		case r.URL.Path == publicPath:
+			return
+		} else if r.URL.Path == publicPath {
 			public.ServeHTTP(w, r)
-		case caller == nil:
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			refuse(payments.Unauthorized, "", "send a valid API key, in the header Authorization: Bearer KEY").write(w)
+			return
+		}
+		switch caller, refused := s.identify(r.Context(), credentialsOf(r)); {
+		case refused != nil:
+			if refused == unauthorized {
+				w.Header().Set("WWW-Authenticate", "Bearer")
+			}
+			refused.write(w)
 		case !httpapi.HasSoundQuery(r):
 			invalid("", "the query is malformed, or has a parameter twice or without a value").write(w)
 		case len(r.Header.Values(keyHeader)) > 1:
 			invalid("idempotency_key", "the request has more than one %s", keyHeader).write(w)
 		default:
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, &Caller{*caller})))
+			next.ServeHTTP(w, r.WithContext(withCaller(r.Context(), caller)))
 		}
 	})
-}
-
-// authenticate looks up a hash, so its timing says nothing about a secret.
-func (s *Server) authenticate(header string) *APIKey {
-	scheme, secret, _ := strings.Cut(header, " ")
-	if secret = strings.TrimSpace(secret); secret == "" || !strings.EqualFold(scheme, "Bearer") {
-		return nil
-	}
-	return s.keys[HashSecret(secret)]
 }

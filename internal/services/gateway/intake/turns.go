@@ -32,8 +32,34 @@ func (t turns) take(ctx context.Context) *refusal {
 
 func (t turns) end() { <-t }
 
-// inTurn returns an operation that waits for a turn.
+// holder is an account, or one of its API keys, that has as many turns of its own as some others have.
+type holder struct {
+	like         turns
+	account, key string
+}
+
+func (s *Server) turnsOf(h holder) turns {
+	own, exists := s.ownTurns.Load(h)
+	if !exists {
+		own, _ = s.ownTurns.LoadOrStore(h, make(turns, cap(h.like)))
+	}
+	return own.(turns)
+}
+
+func (c *Caller) turnsOfKey(like turns) turns {
+	return c.server.turnsOf(holder{like, c.Account, c.Name})
+}
+
+// inTurn returns an operation that waits for a turn. An account's crowd waits for that account's own turns first, so it is not
+// ahead of any other account's request.
 func inTurn[Input, Body any](t turns, answer func(context.Context, *Input) (Body, error)) func(context.Context, *Input) (Body, error) {
+	return func(ctx context.Context, input *Input) (Body, error) {
+		caller := callerOf(ctx)
+		return taking(caller.server.turnsOf(holder{like: t, account: caller.Account}), taking(t, answer))(ctx, input)
+	}
+}
+
+func taking[Input, Body any](t turns, answer func(context.Context, *Input) (Body, error)) func(context.Context, *Input) (Body, error) {
 	return func(ctx context.Context, input *Input) (none Body, _ error) {
 		if refused := t.take(ctx); refused != nil {
 			return none, refused

@@ -184,6 +184,11 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 		return invalid("amount", "an instant payment may be at most the float, which is %s", route.Float)
 	case caller.MaxAmount != nil && r.Amount > *caller.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
+	case caller.accountLimits.MaxAmount != nil && r.Amount > *caller.accountLimits.MaxAmount:
+		return refuse(payments.LimitExceeded, "amount", "the account may pay at most %s at once", caller.accountLimits.MaxAmount)
+	case caller.Account != "" && r.LedgerReference != "" && !strings.HasPrefix(r.LedgerReference, caller.Account+"/"):
+		// SECURITY: the ledger pays each of the treasury's references once, so an account could use up, or probe, another's.
+		return invalid("ledger_reference", "all accounts pay from one treasury, so it must begin with %q", caller.Account+"/")
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller := APIKey{Name: "caller"}
-		ctx := context.WithValue(t.Context(), callerKey{}, &Caller{APIKey: caller})
+		ctx := t.Context()
 		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
@@ -29,6 +29,7 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 		route.Verify = func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old", true) }
 		must.NoError(t, route.Refresh(ctx))
 		s := New(Options{DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*Route{route}, APIKeys: []APIKey{caller}})
+		ctx = withCaller(ctx, &Caller{APIKey: caller, server: s})
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
 		for queue, request := range map[store.Queue]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
 			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: queue.String(), Queue: queue, Request: request}}}))[0].Payment.ID

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/plumbing/webhook"
@@ -24,22 +21,19 @@ const (
 
 // hook serves one webhook whenever this replica has its lease.
 type hook struct {
-	name, account, replica string
-	sender                 *webhook.Sender
-	db                     *store.DB
-	events                 *stream
-	log                    *slog.Logger
-	warning                *rate.Sometimes // shared by all
+	*Notifier
+	Config
+	sender *webhook.Sender
 }
 
 func (h *hook) run(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, renewEvery) {
-		feed, err := h.db.LeaseFeed(ctx, h.name, h.replica, leaseLife)
+		feed, err := h.db.LeaseFeed(ctx, h.Name, h.replica, leaseLife)
 		if err == nil {
 			err = h.takeTurn(ctx, feed)
 		}
 		if !errors.Is(err, store.ErrNotLeader) && ctx.Err() == nil {
-			h.warning.Do(func() { h.log.Warn("webhooks wait for the database", "error", err) })
+			h.waiting.Do(func() { h.log.Warn("webhooks wait for the database", "error", err) })
 		}
 	}
 }
@@ -48,7 +42,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, source{feed, h.events, h.account}) })
+	sending.Go(func() { h.sender.Run(turn, source{feed, h.events, h.Config}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -64,8 +58,8 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 // source is a webhook.Source and a webhook.Keeper. Its rounds need no salt, since no two events have one number.
 type source struct {
 	*store.Feed
-	events  *stream
-	account string
+	events *stream
+	config Config
 }
 
 // Next implements webhook.Source.
@@ -78,7 +72,7 @@ func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ erro
 		return round, err
 	}
 	count, last := len(events), events[len(events)-1].number
-	if events = slices.DeleteFunc(events, func(e *encoded) bool { return e.account != s.account }); len(events) == 0 {
+	if events = slices.DeleteFunc(events, func(e *encoded) bool { return e.account != s.config.Account && !s.config.hasAllAccounts }); len(events) == 0 {
 		if err := s.Save(ctx, last); err != nil || count < most {
 			return round, err
 		}

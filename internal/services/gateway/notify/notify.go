@@ -28,15 +28,23 @@ type Config struct {
 	webhook.Config
 	// Account is the only one whose events it gets. Without one, it gets those of the API keys that have none.
 	Account string `toml:"account,omitempty"`
+
+	hasAllAccounts bool
 }
 
 // Notifier runs on every replica.
 type Notifier struct {
 	db          *store.DB
-	hooks       []*hook
+	replica     string
+	inFile      []*hook
+	hooks       sync.Map // has those and the owner's, by name
+	events      *stream
+	cores       webhook.Cores
+	registry    prometheus.Registerer
 	log         *slog.Logger
 	unlistedLag *prometheus.GaugeVec
-	warning     rate.Sometimes
+	// warning is for unlisted webhooks, and waiting for a database that is down.
+	warning, waiting rate.Sometimes
 }
 
 // New reads the webhooks' secrets, and registers their metrics.
@@ -44,33 +52,45 @@ func New(db *store.DB, configs []Config, replica string, log *slog.Logger, regis
 	n := &Notifier{db: db, log: log, warning: rate.Sometimes{Interval: reportEvery}, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "trestle_gateway_unlisted_webhook_lag_seconds", Help: "The age of the oldest event that is kept for a webhook which this replica does not list.",
 	}, []string{"webhook"})}
-	warning := &rate.Sometimes{Interval: 10 * time.Second}
-	events := &stream{read: db.Events, reading: make(chan struct{}, 1)}
+	n.replica, n.registry, n.waiting.Interval = replica, registry, 10*time.Second
+	n.events = &stream{read: db.Events, reading: make(chan struct{}, 1)}
 	// However many webhooks have a backlog, they leave half of the cores to the payments.
-	cores := webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))
+	n.cores = webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, config := range configs {
-		sender, err := webhook.NewSender(config.Config, "gateway", time.Now, log, registry)
+		h, err := n.add(config)
 		if err != nil {
 			return nil, err
 		}
-		sender.Cores = cores
-		n.hooks = append(n.hooks, &hook{name: config.Name, account: config.Account, replica: replica, sender: sender, db: db, events: events, log: log, warning: warning})
+		n.inFile = append(n.inFile, h)
 	}
 	return n, nil
+}
+
+func (n *Notifier) add(config Config) (*hook, error) {
+	sender, err := webhook.NewSender(config.Config, "gateway", time.Now, n.log, n.registry)
+	if err != nil {
+		return nil, err
+	}
+	sender.Cores = n.cores
+	h := &hook{Notifier: n, Config: config, sender: sender}
+	n.hooks.Store(h.Name, h)
+	return h, nil
 }
 
 // Run sends events until ctx ends.
 func (n *Notifier) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, one := range n.hooks {
+	for _, one := range n.inFile {
 		running.Go(func() { one.run(ctx) })
 	}
+	running.Go(func() { n.runManaged(ctx) })
 	n.unlistedLag.WithLabelValues("").Set(0) // The metric exists even if there are none.
-	every := reportEvery
-	if len(n.hooks) > 0 {
-		every = measureEvery
-	}
-	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, every) {
+	for isRunning, last := true, (time.Time{}); isRunning; isRunning = service.Sleep(ctx, measureEvery) {
+		hasHooks := false
+		if n.hooks.Range(func(_, _ any) bool { hasHooks = true; return false }); !hasHooks && time.Since(last) < reportEvery {
+			continue
+		}
+		last = time.Now()
 		if lags, err := n.db.WebhookLags(ctx); err == nil { // The replica reports a database that is down elsewhere.
 			n.report(lags)
 		}
@@ -80,11 +100,11 @@ func (n *Notifier) Run(ctx context.Context) {
 
 // report also names the webhooks that hold up pruning, and that this replica does not serve. Only an operator knows whether they are retired.
 func (n *Notifier) report(lags map[string]time.Duration) {
-	for _, one := range n.hooks {
-		one.sender.SetLag(lags[one.name])
-		delete(lags, one.name)
+	for name, one := range n.hooks.Range {
+		one.(*hook).sender.SetLag(lags[name.(string)])
+		delete(lags, name.(string))
 	}
-	maps.DeleteFunc(lags, func(_ string, lag time.Duration) bool { return lag <= reportEvery })
+	maps.DeleteFunc(lags, func(name string, lag time.Duration) bool { return lag <= reportEvery || store.IsManagedFeed(name) })
 	n.unlistedLag.Reset()
 	n.unlistedLag.WithLabelValues("").Set(0)
 	for name, lag := range lags {

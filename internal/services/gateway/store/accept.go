@@ -27,8 +27,8 @@ type Submission struct {
 	Payment
 	// Gas is what sponsoring its order is expected to cost.
 	Gas uint64
-	// Daily limits its Caller. A field that is zero sets no limit.
-	Daily Spending
+	// Daily limits its Caller, and AccountDaily all of its account's. A field that is zero sets no limit.
+	Daily, AccountDaily Spending
 	// IsPublic means that a stranger sent it, who must not be able to fill the disk with refusals.
 	IsPublic bool
 	// Refusal, if set, is the answer unless the key is known. It is for what must not refuse a retry, such as a full queue.

@@ -92,6 +92,9 @@ func (t *session) keepsOut(holder, rival Payment) bool {
 	if old == nil || next == nil {
 		return !isUnpaid
 	}
+	if holder.Account != rival.Account && !isSameOrder(holder, rival) && (holder.Request.ContractAccount || rival.Request.ContractAccount) {
+		return false // Nobody has checked such a signature, so one account could block or probe another's customers.
+	}
 	mayBeLost := t.state.RecoveredAt != 0 && t.slot(holder.Seq).stage.isQueued() // The rival may have paid, and left no note.
 	return isSameOrder(holder, rival) || !isUnpaid && !mayBeLost && !payment.IsWithheld(holder.Deferral) && !payment.IsRefused(holder.Deferral)
 }

@@ -81,14 +81,13 @@ func (t *session) allHooks() (all []*hook, _ error) {
 func (t *session) saveHooks(changed []*hook) {
 	var named, rows []row
 	for _, h := range changed {
-		if h.Version != 0 {
-			t.exec("DELETE FROM gateway_feeds WHERE id = $1 AND version = $2", h.id(), h.Version)
-		}
-		if h.isForgotten {
-			t.exec("DELETE FROM gateway_webhooks WHERE id = $1", h.id())
+		switch {
+		case h.isForgotten:
 			continue
-		} else if h.Version == 0 {
+		case h.Version == 0:
 			named = append(named, row{[]int64{h.id()}, []byte(h.Name)})
+		default:
+			t.exec("DELETE FROM gateway_feeds WHERE id = $1 AND version = $2", h.id(), h.Version)
 		}
 		h.Version++
 		body, _ := json.Marshal(h) // A hook always encodes.

@@ -83,7 +83,9 @@ const dispatching = "dispatch"
 type Term struct {
 	holder
 	// heads has what Queued last returned for each queue, so that a payment that waits is read once.
-	heads [len(Queues)]atomic.Pointer[queueHead]
+	// hasAccounts is what HasAccounts returns.
+	hasAccounts atomic.Bool
+	heads       [len(Queues)]atomic.Pointer[queueHead]
 	// firstPages has each queue's FirstPage, as it was then.
 	firstPages [len(Queues)]atomic.Int64
 	// hasFound says whether gateway_found had rows at that time.

@@ -197,7 +197,8 @@ func (t *session) savePages() {
 		if kinds == 0 {
 			empty = append(empty, p.number)
 		} else {
-			rows = append(rows, row{[]int64{p.number, p.created, p.ended, queues, kinds}, encodeRow(slotsFormat, &p.slots)})
+			slots := encodeRow(slotsFormat, &p.slots)
+			rows = append(rows, row{[]int64{p.number, p.created, p.ended, queuesColumn(queues, slots), kinds}, slots})
 		}
 	}
 	if len(empty) > 0 {

@@ -37,6 +37,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	for _, c := range candidates {
 		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, mapped(c.claim.contested(c.Queue), claim.short)...)
 		earlier.allowances.of(c.Account, c.Caller)
+		earlier.allowances.of(c.Account, WholeAccount)
 	}
 	var withKeys, withClaims []Payment
 	day, first := t.store.day.Load(), t.on(t.store.base)

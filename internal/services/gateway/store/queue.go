@@ -34,6 +34,9 @@ type QueueBacklog struct {
 	// from being deferred or from a batch, since that one's age says nothing about the queue.
 	Oldest  time.Time
 	Waiting payments.Reason
+
+	// byAccount counts those that are not deferred, by accountMark. It is nil while the route has had only the account without a name.
+	byAccount map[uint64]int64
 }
 
 // Backlog reads the tallies that every write keeps, and adds the arrivals.
@@ -48,9 +51,13 @@ func (s *Store) Backlog(ctx context.Context) (backlog Backlog, err error) {
 
 func (t *session) backlog(arrivals []arrival) (Backlog, error) {
 	var oldest [len(Queues)]time.Time
+	var byAccount [len(Queues)]map[uint64]int64
 	for _, queue := range Queues {
 		var err error
-		if oldest[queue], err = t.oldest(queue); err != nil {
+		if oldest[queue], err = t.oldest(queue); err == nil {
+			byAccount[queue], err = t.countByAccount(queue)
+		}
+		if err != nil {
 			return Backlog{}, err
 		}
 	}
@@ -58,6 +65,15 @@ func (t *session) backlog(arrivals []arrival) (Backlog, error) {
 		t.state.noteArrival(&a)
 		for i := range a.newcomers {
 			n := &a.newcomers[i]
+			if byAccount[n.Queue] == nil && n.Account != "" {
+				byAccount[n.Queue] = map[uint64]int64{}
+				if sum := t.state.Queues[n.Queue]; sum.Queued > sum.Deferred {
+					byAccount[n.Queue][0] = sum.Queued - sum.Deferred
+				}
+			}
+			if byAccount[n.Queue] != nil {
+				byAccount[n.Queue][accountMark(n.Account)]++
+			}
 			if t.state.count(slot{stage: queued, queue: n.Queue, isRefill: n.IsRefill, amount: n.amount()}, 1); oldest[n.Queue].IsZero() {
 				oldest[n.Queue] = n.Created
 			}
@@ -74,7 +90,7 @@ func (t *session) backlog(arrivals []arrival) (Backlog, error) {
 	for queue, sum := range t.state.Queues {
 		backlog.Queues[queue] = QueueBacklog{
 			Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
-			QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest[queue], Waiting: sum.Waiting,
+			QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest[queue], Waiting: sum.Waiting, byAccount: byAccount[queue],
 		}
 	}
 	return backlog, nil
@@ -93,7 +109,10 @@ func (t *session) oldest(queue Queue) (none time.Time, _ error) {
 	return first[0].Created, nil
 }
 
-// Queued returns the first payments of a queue, in order, without those that are deferred.
+// HasAccounts reports whether the route had had a payment of an account with a name, when the term last read a queue.
+func (term *Term) HasAccounts() bool { return term.hasAccounts.Load() }
+
+// Queued returns the first payments of a queue, without those that are deferred. Accounts take turns, and each one's are in order.
 func (term *Term) Queued(ctx context.Context, queue Queue, limit int) (first []Payment, err error) {
 	err = term.readQueue(ctx, queue, func(t *session, known *queueHead) (err error) {
 		known.payments, err = t.head(queue, limit, known.payments)
@@ -119,25 +138,29 @@ func (term *Term) readQueue(ctx context.Context, queue Queue, read func(t *sessi
 		}
 		term.hasFound.Store(t.state.FoundAt != 0)
 		term.followsRecovery.Store(t.state.RecoveredAt != 0)
+		term.hasAccounts.Store(t.state.AccountsAfter != nil)
 		term.heads[queue].Store(next)
 		term.firstPages[queue].Store(t.state.Queues[queue].FirstPage)
 		return nil
 	})
 }
 
-// head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
+// head returns the first payments of a queue. It reads only those that are not among the known.
 func (t *session) head(queue Queue, limit int, known []Payment) ([]Payment, error) {
 	count := min(limit, int(t.state.Queues[queue].Queued-t.state.Queues[queue].Deferred))
-	seqs, err := t.queuedSeqs(queue, 0, count)
+	seqs, err := t.seqsInTurn(queue, count)
 	if err != nil {
 		return nil, err
 	} else if len(seqs) < count {
 		return nil, errRowMissing
 	}
-	head, knownSeqs := make([]Payment, len(seqs)), seqsOf(known)
+	head, places := make([]Payment, len(seqs)), make(map[int64]int, len(known))
+	for at := range known {
+		places[known[at].Seq] = at
+	}
 	var missing []int
 	for i, seq := range seqs {
-		if at, isKnown := slices.BinarySearch(knownSeqs, seq); isKnown {
+		if at, isKnown := places[seq]; isKnown {
 			head[i] = known[at]
 		} else {
 			missing = append(missing, i)

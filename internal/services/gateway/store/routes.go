@@ -21,8 +21,8 @@ import (
 // route 0, which had the database to itself up to schema 12. For route 2, a session renames gateway_pages to gateway2_pages.
 
 var (
-	// sharedTables hold what spans routes: their list, the keys, the limits, the order of events, and the webhooks.
-	sharedTables = regexp.MustCompile(`\bgateway_(routes|losses|spare_keys|refusals|spending|last_events|webhooks|feeds|aside)`)
+	// sharedTables hold what spans routes: their list, the accounts, the keys, the limits, the order of events, and the webhooks.
+	sharedTables = regexp.MustCompile(`\bgateway_(routes|losses|spare_keys|refusals|spending|last_events|webhooks|directory|feeds|aside)`)
 	anyTable     = regexp.MustCompile(`\bgateway_\w+`)
 )
 
@@ -65,6 +65,9 @@ type Store struct {
 	// ledgerTime is what SetLedgerTime was last given, or 0.
 	ledgerTime atomic.Int64
 	ownClock   ownClock
+
+	// queuedPages has the last result of that method, by queue.
+	queuedPages [len(Queues)]atomic.Pointer[[]*queuedPage]
 
 	calls chan *call
 	// arrived counts what this process has accepted since it last had the lock, and day is the one on which it last accepted.

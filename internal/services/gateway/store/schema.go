@@ -95,7 +95,7 @@ var migrations = [...]migration{
 	notesMigration,
 	lostOrphansMigration,
 	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, indexMigration, longLivedMigration, spendingMigration, feedsMigration,
-		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, lossesMigration),
+		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, directoryMigration, lossesMigration),
 }
 
 // joined makes one migration of the changes of one release.

@@ -36,7 +36,7 @@ func TestASearchFindsAnAccountsOwnPaymentsByEachField(t *testing.T) {
 			f.is(f.MergeIndexes(f.Context()), nil)
 		}
 		f.accept(signed)
-		b := f.seal(Deposits, 2)
+		b := f.seal(Deposits, 3) // The accounts take turns.
 		f.record(b, payments.Sent, b.Members)
 		reorged := f.get("0").Source.Hash
 		f.record(b, payments.Succeeded, b.Members)
@@ -49,12 +49,12 @@ func TestASearchFindsAnAccountsOwnPaymentsByEachField(t *testing.T) {
 			{Filter{Search: Search{Recipient: shop}, Limit: 2}, "[to shop 5 to shop 4 to shop 3 to shop 2 to shop 1 to shop 0]"},
 			{Filter{Search: Search{Recipient: shop}, Limit: 1, Account: new("acme"), IsOldestFirst: true}, "[to shop 1 to shop 3 to shop 5]"},
 			{Filter{Search: Search{Recipient: shop, Metadata: "c1"}, Account: new("")}, "[to shop 4]"},
-			{Filter{Search: Search{Recipient: shop}, Status: payments.Succeeded}, "[to shop 0]"},
+			{Filter{Search: Search{Recipient: shop}, Status: payments.Succeeded}, "[to shop 1 to shop 0]"},
 			{Filter{Search: Search{Metadata: "c1"}}, "[to shop 5 to shop 4 to shop 3]"},
 			{Filter{Search: Search{Metadata: "customer"}}, "[]"},
 			{Filter{Search: Search{Sender: signed.Request.Order.From}}, "[signed]"},
 			{Filter{Search: Search{Sender: testTreasury}, Account: new("acme")}, "[to shop 5 to shop 3 to shop 1]"},
-			{Filter{Search: Search{Transaction: paid.Source.Hash}}, "[0 to shop 0]"},
+			{Filter{Search: Search{Transaction: paid.Source.Hash}}, "[to shop 1 0 to shop 0]"},
 			{Filter{Search: Search{Transaction: reorged}}, "[]"},
 			{Filter{Search: Search{Transfer: paid.Transfer}}, "[0]"},
 			{Filter{Search: Search{Transfer: transfer.ID{Route: "cedar", Direction: protocol.Deposits, Number: paid.Transfer.Number}}}, "[]"},

@@ -36,7 +36,9 @@ var spendingMigration = migration{
 		err := json.Unmarshal(t.stateBody, &old)
 		all := allowances{}
 		for caller, spent := range old.Spent {
-			all.of("", caller).add(spent, Spending{})
+			if all.of("", caller).add(spent, Spending{}); caller != "" && caller[0] != '[' {
+				all.of("", WholeAccount).add(spent, Spending{})
+			}
 		}
 		t.saveSpending(old.Day, all)
 		return err
@@ -89,20 +91,38 @@ func (a *allowance) add(more, limits Spending) (total Spending, fits bool) {
 	return Spending{protocol.Amount(a.seen[0] + added[0]), uint64(a.seen[1] + added[1]), int(a.seen[2] + added[2])}, fits
 }
 
-// spend counts a submission against its caller's limits, unless it would pass one.
+// WholeAccount is the spender under which all of an account's API keys are counted together.
+const WholeAccount = "[account]"
+
+// spend counts a submission against its caller's limits and its account's, unless it would pass one.
 func (t *session) spend(s Submission, all allowances) error {
-	if isLimited := s.Request.Order == nil && s.Daily.Amount != 0 || s.Request.Order != nil && s.Daily.Gas != 0; isLimited && t.state.ClosedDay == dayOf(t.now) {
+	more, isLimited := Spending{Gas: s.Gas}, s.Daily.Gas != 0 || s.AccountDaily.Gas != 0
+	if s.Request.Order == nil {
+		more, isLimited = Spending{Amount: OrderOf(s.Request).Debit()}, s.Daily.Amount != 0 || s.AccountDaily.Amount != 0
+	}
+	if isLimited && t.state.ClosedDay == dayOf(t.now) {
 		return ErrLimitsClosed
 	}
-	own := all.of(s.Account, s.Caller)
-	if s.Request.Order == nil {
-		if total, fits := own.add(Spending{Amount: OrderOf(s.Request).Debit()}, s.Daily); !fits {
-			return fmt.Errorf("%w: it would have paid %v today (UTC), and may pay %v", ErrLimit, total.Amount, s.Daily.Amount)
+	key := all.of(s.Account, s.Caller)
+	before := *key
+	err := key.spend("the API key", more, s.Daily)
+	if err == nil && !s.IsRefill && !s.IsPublic {
+		if err = all.of(s.Account, WholeAccount).spend("the account", more, s.AccountDaily); err != nil {
+			*key = before
 		}
-	} else if total, fits := own.add(Spending{Gas: s.Gas}, s.Daily); !fits {
-		return fmt.Errorf("%w: it would have sponsored %d gas today (UTC), and may sponsor %d", ErrLimit, total.Gas, s.Daily.Gas)
 	}
-	return nil
+	return err
+}
+
+func (a *allowance) spend(who string, more, limits Spending) error {
+	switch total, fits := a.add(more, limits); {
+	case fits:
+		return nil
+	case more.Gas == 0:
+		return fmt.Errorf("%w: %s would have paid %v today (UTC), and may pay %v", ErrLimit, who, total.Amount, limits.Amount)
+	default:
+		return fmt.Errorf("%w: %s would have sponsored %d gas today (UTC), and may sponsor %d", ErrLimit, who, total.Gas, limits.Gas)
+	}
 }
 
 // queueSpending asks for the rows of some allowances, in one probe of the index for each.
@@ -144,7 +164,7 @@ func (t *session) saveSpending(day int64, all allowances) {
 	}
 }
 
-// SpentToday returns what counts against the daily limits of an account's API key.
+// SpentToday returns what counts against the daily limits of an account's API key, or of WholeAccount.
 func (db *DB) SpentToday(ctx context.Context, account, caller string) (Spending, error) {
 	return reading(ctx, db.base, func(t *session) (Spending, error) {
 		all := allowances{}

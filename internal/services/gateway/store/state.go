@@ -18,6 +18,9 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
+	// Losses rises when the route goes stale, and again when it is recovered.
+	Losses int64 `json:",omitzero"`
+
 	Receipts receipts `json:",omitzero"`
 	Unspared unspared `json:",omitzero"`
 	OlderSeq int64    `json:",omitzero"` // the last of schema 12 and before
@@ -162,6 +165,9 @@ func (t *session) parseState(oldestSchema int) error {
 }
 
 func (t *session) saveState() {
+	if (t.state.Stale != "") != t.state.wasStale {
+		t.state.Losses++
+	}
 	if t.state.Stale != "" && !t.state.wasStale {
 		t.fenceOff()
 	}

@@ -26,7 +26,7 @@ var (
 	ErrForgotten      = errors.New("the payment ended longer ago than the gateway's retention")
 	ErrConflict       = errors.New("the idempotency key was used for a different request")
 	ErrReferenceInUse = errors.New("another payment has this order or ledger reference")
-	ErrLimit          = errors.New("over the API key's limit")
+	ErrLimit          = errors.New("over the limit")
 	ErrNotCancellable = errors.New("only a queued payment can be cancelled")
 	ErrCursor         = errors.New("the cursor is not one that a list returned")
 	ErrPruned         = errors.New("events after that number are past the gateway's retention; start again from 0")
@@ -52,6 +52,10 @@ type DB struct {
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered atomic.Int64
 
+	// directory is the last read of the Directory, and readingDirectory admits one at a time.
+	directory        atomic.Pointer[directoryRead]
+	readingDirectory chan struct{}
+
 	feedWrites chan *feedWrite
 	background context.Context
 	stop       context.CancelFunc
@@ -65,7 +69,7 @@ func connect(location string, checksPages bool) (*DB, error) {
 		return nil, openFailure(err)
 	}
 	db := &DB{db: pools, process: shortOfText(rand.Text()), served: map[int64]*Store{}, others: map[int64]*Store{}, feedWrites: make(chan *feedWrite)}
-	db.base = db.view(0, listing{})
+	db.base, db.readingDirectory = db.view(0, listing{}), make(chan struct{}, 1)
 	db.background, db.stop = context.WithCancel(context.Background())
 	return db, nil
 }

@@ -21,16 +21,24 @@ func (db *DB) ForgetWebhook(ctx context.Context, name string) error {
 			names := mapped(all, func(h *hook) string { return h.Name })
 			slices.Sort(names)
 			return cmp.Or(err, fmt.Errorf("the database has no webhook %q; it has %q", name, names))
+		} else if IsManagedFeed(name) {
+			return fmt.Errorf("the owner has set the webhook %q, so use `trestle gateway webhooks remove`", name)
 		} else if h.Lease.lastsAt(t.now) {
 			return fmt.Errorf("%s still sends to the webhook %q; remove it from every replica's file, and restart them first", h.Lease.Replica, name)
 		}
 		return nil
 	}, func(t *session, h *hook) error {
-		t.exec("DELETE FROM gateway_aside WHERE webhook = $1", h.id())
-		t.exec("DELETE FROM gateway_aside_subjects WHERE webhook = $1", h.id())
+		t.forgetHook(h.id())
 		h.isForgotten = true
 		return nil
 	})
+}
+
+func (t *session) forgetHook(id int64) {
+	t.exec("DELETE FROM gateway_aside WHERE webhook = $1", id)
+	t.exec("DELETE FROM gateway_aside_subjects WHERE webhook = $1", id)
+	t.exec("DELETE FROM gateway_feeds WHERE id = $1", id)
+	t.exec("DELETE FROM gateway_webhooks WHERE id = $1", id)
 }
 
 // Feed is one replica's turn to send a webhook's events. It may go on after its lease expires, until another replica takes that.
@@ -51,6 +59,8 @@ func (db *DB) LeaseFeed(ctx context.Context, name, replica string, life time.Dur
 	err := f.commit(ctx, func(t *session, h *hook) error {
 		if h.Lease.lastsAt(t.now) {
 			return fmt.Errorf("%w: %s does", ErrNotLeader, h.Lease.Replica)
+		} else if h.Version == 0 && IsManagedFeed(name) {
+			return fmt.Errorf("%w: the owner has removed the webhook", ErrNotLeader)
 		}
 		return nil
 	}, func(t *session, h *hook) error {

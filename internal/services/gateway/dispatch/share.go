@@ -1,0 +1,125 @@
+package dispatch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// A ledger runs the gateway's batches in the order in which they were sealed. Turns in the queue would thus be of little use, if one
+// account's backlog could be sealed many blocks ahead. So an account may have only as much gas in flight as is still free in the next block.
+// One that floods gets half of what the others leave, which is also what a ledger takes without raising its price.
+
+// shares has what each account has in flight on one ledger. The batches of an earlier term are not counted.
+type shares struct {
+	mu     sync.Mutex
+	flying map[int64]sharedBatch // by number
+}
+
+type sharedBatch struct {
+	queue store.Queue
+	gas   map[string]int64 // by account
+}
+
+// About so much gas is used by a batch besides its payments, and by a reference that is a text.
+const gasOfBatch, gasOfText = 150_000, 27_000
+
+// gasOf estimates a payment's gas. Small blocks make for short batches, so it has more of its batch's to bear.
+func (p packing) gasOf(one *store.Payment, blockGas uint64) int64 {
+	const reservedEach = 30_000
+	gas := int64(p.gas + gasOfBatch/max(min(uint64(p.full), blockGas/reservedEach), 1))
+	switch r := one.Request; {
+	case r.Order != nil && r.ContractAccount:
+		return max(gas, int64(r.Order.SponsoredGas(false)))
+	case r.Row:
+		return gas + 2*gasOfText
+	case r.LedgerReference != "":
+		return gas + gasOfText
+	}
+	return gas
+}
+
+// roomOf is the gas that may be in flight. Where blocks are quick, the news of one takes about as long as the next.
+func roomOf(blockGas uint64, blockTime time.Duration) int64 {
+	const horizon = 6 * time.Second
+	return int64(blockGas) * int64(max(horizon/max(blockTime, time.Second), 1))
+}
+
+// withinShares drops the payments that must wait for their account's earlier ones. It reports whether those behind the last may go too.
+func (q *sealer) withinShares(queued []store.Payment) (_ []store.Payment, mayGoOn bool) {
+	side := q.queue.Source()
+	blockGas := q.tracker.MaxGas(side)
+	if !q.term.HasAccounts() || blockGas == 0 {
+		return queued, true
+	}
+	_, blockTime := q.tracker.Pace(side)
+	return admit(queued, q.inFlightByAccount(), roomOf(blockGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, blockGas) })
+}
+
+// admit takes payments that are in turn, and adds their gas to what their accounts have in flight. An account that has none may always send one.
+func admit(queued []store.Payment, flying map[string]int64, room int64, gasOf func(*store.Payment) int64) (admitted []store.Payment, mayGoOn bool) {
+	for _, gas := range flying {
+		room -= gas
+	}
+	lastRound, accounts := len(queued), map[string]bool{}
+	for ; lastRound > 0 && !accounts[queued[lastRound-1].Account]; lastRound-- {
+		accounts[queued[lastRound-1].Account] = true
+	}
+	for i := range queued {
+		if p := &queued[i]; flying[p.Account] == 0 || flying[p.Account] < room || p.IsRefill {
+			gas := gasOf(p)
+			flying[p.Account], room = flying[p.Account]+gas, room-gas
+			admitted, mayGoOn = append(admitted, *p), i >= lastRound
+		}
+	}
+	return admitted, mayGoOn
+}
+
+func (q *sealer) inFlightByAccount() map[string]int64 {
+	s, sums := &q.shares[q.queue.Source()], map[string]int64{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for number, b := range s.flying {
+		if !q.followers[b.queue].isFlying(number) {
+			delete(s.flying, number)
+			continue
+		}
+		for account, gas := range b.gas {
+			sums[account] += gas
+		}
+	}
+	return sums
+}
+
+func (f *follower) isFlying(number int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.flying[number] != nil
+}
+
+// countShares takes in the batches that some payments have been sealed in, once they are followed.
+func (q *sealer) countShares(sealed []store.Batch, of []store.Payment) {
+	if !q.term.HasAccounts() {
+		return
+	}
+	s, blockGas, bySeq := &q.shares[q.queue.Source()], q.tracker.MaxGas(q.queue.Source()), make(map[int64]*store.Payment, len(of))
+	for i := range of {
+		bySeq[of[i].Seq] = &of[i]
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range slices.DeleteFunc(slices.Clone(sealed), func(b store.Batch) bool { return b.IsCarried }) {
+		one := sharedBatch{b.Queue, map[string]int64{}}
+		for i := range b.Members {
+			if p := bySeq[b.Members[i].Seq]; p != nil {
+				one.gas[p.Account] += q.gasOf(p, blockGas)
+			}
+		}
+		if s.flying == nil {
+			s.flying = map[int64]sharedBatch{}
+		}
+		s.flying[b.Number] = one
+	}
+}
