@@ -14,4 +14,7 @@ None lost money. They had three causes.
 With those changes, seed 2000100514 stalled. Its node was slow and gave six blocks of logs at a time. The carrier asked for more after each success, so half of its requests were refused, and it seldom reached the head.
 It now keeps a span for 16 pages after a refusal, and gives a parcel back without waiting for the logs.
 
+Seed 2000102263 then failed by the judge's mistake. A flooded route delivered an onward burn only after the simulated hour had passed, and the judge wanted it given back at once, which the Forwarder forbids.
+The judge now wants that of every transfer that was held before the hour, and wants a later one to go on if it can.
+
 **A wrong guess.** The first fix for the first row waited for the logs only after a call's receipt. The seed still failed, because its carrier had given the call up for lost, and it had run all the same.

@@ -222,7 +222,9 @@ func (w *world) demandEveryEnd(healthy []*world) {
 	w.skip(5 * time.Minute) // the longest rest of a search
 	w.demandCarriage(w.canGoOn)
 	deliver()
+	// A route that is not healthy may deliver more after this. Those have their hour ahead, so they need only go on if they can.
+	lastHour := w.routes[0].ledgers[protocol.Ashgrove].head().Time + 3_600
 	w.skip(61 * time.Minute)
-	w.demandCarriage(func(h heldTransfer) bool { return h.RefundTo != shunned })
+	w.demandCarriage(func(h heldTransfer) bool { return h.RefundTo != shunned && (h.forwardBy <= lastHour || w.canGoOn(h)) })
 	deliver()
 }
