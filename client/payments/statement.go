@@ -15,6 +15,11 @@ import (
 
 // Statement is what a gateway did in a period. Each movement counts at the time of its block, and only final blocks count.
 type Statement struct {
+	Route string `json:"route"`
+	// AshgroveName and BrindleName are what a sentence calls the route's two ledgers.
+	AshgroveName string `json:"ashgrove_name"`
+	BrindleName  string `json:"brindle_name"`
+
 	Treasury common.Address `json:"treasury"`
 	From     time.Time      `json:"from" doc:"The period's first second."`
 	To       time.Time      `json:"to" doc:"The first second after the period."`
@@ -123,7 +128,7 @@ const (
 type Line struct {
 	Kind    Kind           `json:"kind" enum:"deposit,payout,instant,refill,sponsored_deposit,sponsored_payout,transaction"`
 	Outcome Outcome        `json:"outcome" enum:"in_flight,owed,delivered,refunded,voided,ran,reverted" doc:"When the period ended."`
-	Ledger  string         `json:"ledger" enum:"ashgrove,brindle" doc:"That of source."`
+	Ledger  string         `json:"ledger" doc:"That of source, by its name in the network file."`
 	Sender  common.Address `json:"sender"`
 	Source  Tx             `json:"source"`
 
@@ -137,6 +142,7 @@ type Line struct {
 	Amount          protocol.Amount   `json:"amount,omitzero"`
 	SentEarlier     bool              `json:"sent_earlier,omitempty" doc:"It counts in in_flight_before, and not in sent."`
 	Transfer        transfer.ID       `json:"transfer,omitzero"`
+	Onward          string            `json:"onward,omitempty" doc:"The route on whose destination an onward payment is delivered."`
 	Destination     Tx                `json:"destination,omitzero" doc:"Only if it was delivered or refunded."`
 	PaidOut         *protocol.Amount  `json:"paid_out,omitempty" doc:"What was really delivered or refunded, in a wind-down."`
 

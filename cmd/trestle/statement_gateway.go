@@ -75,7 +75,7 @@ func printGatewayStatement(out io.Writer, s *payments.Statement) error {
 		fmt.Fprintln(table, "INCOMPLETE:", note)
 	}
 	for _, side := range protocol.Sides {
-		fmt.Fprintf(table, "\n%s\n", [...]string{"Dollars on Ashgrove", "The float on Brindle"}[side])
+		fmt.Fprintf(table, "\n%s\n", [...]string{"Dollars on " + s.AshgroveName, "The float on " + s.BrindleName}[side])
 		table.treasury(s.Book(side))
 	}
 	for _, kind := range payments.Kinds {

@@ -162,10 +162,10 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 	}
 	outcomes := make([]Outcome, len(rows))
 	for i, row := range rows {
-		outcomes[i] = outcomeOf(row, payer, review, i)
+		outcomes[i] = r.outcomeOf(row, payer, review, i)
 	}
 	for n, i := range unclean {
-		raw := outcomeOf(rows[i], payer, review, len(rows)+n)
+		raw := r.outcomeOf(rows[i], payer, review, len(rows)+n)
 		if outcomes[i].Tx == (common.Hash{}) && raw.Tx != (common.Hash{}) || outcomes[i].Result == Pending && raw.Result == Cancelled && payer == r.Payer {
 			outcomes[i] = raw
 		}
@@ -173,7 +173,7 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 	return outcomes, review.AsOf, nil
 }
 
-func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
+func (r *Run) outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 	verdict, sent := review.Verdicts[order], review.Transfers[order]
 	use := verdict.Use
 	switch {
@@ -194,7 +194,7 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
 	case !use.Final:
 	case paid.Instant:
-		outcome.Result, outcome.Detail = Paid, "it was paid on Brindle, without crossing the bridge"
+		outcome.Result, outcome.Detail = Paid, "it was paid on "+r.Bridge.Config().Deployment.Name(protocol.Brindle)+", without crossing the bridge"
 	case sent == nil:
 		outcome.Result, outcome.Detail = Unknown, "it "+client.ErrVersion1.Error()
 	default:

@@ -114,7 +114,7 @@ func (l *layoutFlags) create() (plan *network.Plan, err error) {
 		}
 	}
 	if l.float > 0 && len(s.Traffic) == 0 && !s.HasGateway() {
-		s.Gateway = scenario.GatewaySettings{Float: l.float, Database: scenario.SQLite}
+		s.Gateway = scenario.GatewaySettings{Float: l.float, Database: scenario.SQLite, Accounts: 1}
 	}
 	if l.fillers != 0 && s.Fillers.Count == 0 {
 		s.Fillers.Count, s.Fillers.Inventory = l.fillers, fillerInventory

@@ -718,15 +718,14 @@ export interface components {
             idempotency_key?: string;
             /** @enum {string} */
             kind: "deposit" | "payout" | "instant" | "refill" | "sponsored_deposit" | "sponsored_payout" | "transaction";
-            /**
-             * @description That of source.
-             * @enum {string}
-             */
-            ledger: "ashgrove" | "brindle";
+            /** @description That of source, by its name in the network file. */
+            ledger: string;
             ledger_reference?: string;
             metadata?: {
                 [key: string]: string;
             };
+            /** @description The route on whose destination an onward payment is delivered. */
+            onward?: string;
             /**
              * @description When the period ended.
              * @enum {string}
@@ -898,8 +897,10 @@ export interface components {
         Statement: {
             /** @description The treasury's dollars. */
             ashgrove: components["schemas"]["Book"];
+            ashgrove_name: string;
             /** @description The treasury's backed tokens, which are the float. */
             brindle: components["schemas"]["Book"];
+            brindle_name: string;
             /** @description From the treasury to others. */
             deposits: components["schemas"]["Flow"];
             /** @description The gateway has booked the whole period on both ledgers. */
@@ -919,6 +920,7 @@ export interface components {
             refills: components["schemas"]["Flow"];
             /** @description That of all flows together. */
             revenue?: string;
+            route: string;
             /** @description Customers' orders, which move no money of the treasury's unless they pay it. */
             sponsored_deposits: components["schemas"]["Flow"];
             sponsored_payouts: components["schemas"]["Flow"];

@@ -69,7 +69,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	defer watchers.Wait()
 	for _, side := range protocol.Sides {
 		watchers.Go(func() {
-			repeat(ctx, d.options.Log.With("ledger", side.Title()), lookEvery, func(ctx context.Context) error {
+			repeat(ctx, d.options.Log.With("ledger", d.options.Client.Deployment.Name(side)), lookEvery, func(ctx context.Context) error {
 				err := d.tracker.Advance(ctx, side)
 				if err == nil {
 					d.reachedAt[side].Store(new(time.Now()))

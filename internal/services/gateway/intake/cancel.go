@@ -53,7 +53,7 @@ func (r *Route) awaitWitness(ctx context.Context, own turns, id store.ID) error 
 			return err
 		}
 		if !service.Sleep(ctx, lookEvery) {
-			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on Brindle is final; repeat the same request")
+			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on %s is final; repeat the same request", r.Deployment.Name(store.Witness))
 		}
 		if err := r.Stale(); err != nil {
 			return err

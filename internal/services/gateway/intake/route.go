@@ -140,7 +140,7 @@ func (s *Server) checkRoom(r *Route, account string, queue store.Queue, now time
 // checkWitnessed puts off a new key while a restore could lose its acceptance, or its refusal, unnoticed.
 func (r *Route) checkWitnessed() *refusal {
 	if r.Backlog().IsUnwitnessed {
-		return refuse(payments.Unavailable, "", "%v; repeat the same request", store.ErrUnwitnessed)
+		return refuse(payments.Unavailable, "", "on the route %s, %v; repeat the same request", r.Name, store.ErrUnwitnessed)
 	}
 	return nil
 }

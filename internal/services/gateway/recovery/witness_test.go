@@ -58,7 +58,7 @@ func TestACancellationShowsOnlyOnceALinkFollowsIt(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		must.NoError(w, p.Store.Prune(w.Context(), 0))
 
-		p.Await(payments.Queued, store.Ending.Code, unwanted)
+		p.Await(payments.Queued, store.EndingCode, unwanted)
 		repeat := must.Get(p.Store.Accept(w.Context(), []store.Submission{unwanted}))[0].Payment
 		listed := must.Get(p.Store.List(w.Context(), store.Filter{Status: payments.Cancelled})).Payments
 		if events := must.Get(p.Store.Events(w.Context(), 0, 10)); repeat.Status != payments.Queued || len(listed)+len(events) > 0 {

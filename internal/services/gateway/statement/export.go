@@ -44,7 +44,7 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 		}
 		for i := 0; i < len(protocol.Sides) && b.showsTreasury(); i++ {
 			side := protocol.Sides[i]
-			if err := b.eachCost(ctx, &s, side, func(costs []store.Cost) error { return out.write(out.encode(transactionLines(side, costs))) }); err != nil {
+			if err := b.eachCost(ctx, &s, side, func(costs []store.Cost) error { return out.write(out.encode(transactionLines(s.ledger(side), costs))) }); err != nil {
 				return err
 			}
 		}
@@ -101,9 +101,9 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 	for i := range items {
 		m, p := items[i].Movement, &items[i].Payment
 		lines[i] = payments.Line{
-			Kind: kindOf(m), Outcome: s.outcomeOf(m), Ledger: m.Queue.Source().String(), Sender: p.Sender, Source: p.Source,
+			Kind: kindOf(m), Outcome: s.outcomeOf(m), Ledger: s.ledger(m.Queue.Source()), Sender: p.Sender, Source: p.Source,
 			Account: p.Account, ID: p.ID, IdempotencyKey: p.IdempotencyKey, Reference: p.Reference, LedgerReference: p.LedgerReference, Metadata: p.Metadata,
-			Recipient: p.Recipient, Amount: p.Amount, SentEarlier: s.wasSentEarlier(m), Transfer: p.Transfer,
+			Recipient: p.Recipient, Amount: p.Amount, SentEarlier: s.wasSentEarlier(m), Transfer: p.Transfer, Onward: p.Onward,
 		}
 		if !lines[i].SentEarlier {
 			lines[i].Revenue = p.FeePaid
@@ -116,11 +116,11 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 	return lines
 }
 
-func transactionLines(side protocol.Side, costs []store.Cost) []payments.Line {
+func transactionLines(ledger string, costs []store.Cost) []payments.Line {
 	lines := make([]payments.Line, len(costs))
 	for i, cost := range costs {
 		lines[i] = payments.Line{
-			Kind: payments.Transaction, Outcome: payments.Ran, Ledger: side.String(), Sender: cost.Account,
+			Kind: payments.Transaction, Outcome: payments.Ran, Ledger: ledger, Sender: cost.Account,
 			Source: payments.Tx{Hash: cost.Hash, Block: cost.Block}, GasWei: cost.Gas.String(), FeesWei: cost.Value.String(),
 		}
 		if cost.HasReverted {

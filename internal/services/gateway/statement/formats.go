@@ -76,7 +76,7 @@ func encodeCSV(lines []payments.Line) []byte {
 var columns = [...]string{
 	"kind", "outcome", "ledger", "sender", "source_tx", "source_block", "gas_wei", "fees_wei",
 	"id", "idempotency_key", "reference", "ledger_reference", "recipient", "amount", "sent_earlier", "transfer", "destination_tx", "destination_block", "metadata",
-	"paid_out", "account", "revenue", "gas_share_wei", "fees_share_wei",
+	"paid_out", "account", "revenue", "gas_share_wei", "fees_share_wei", "onward",
 }
 
 func rowOf(l *payments.Line) [len(columns)]string {
@@ -103,6 +103,6 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	return [...]string{
 		string(l.Kind), string(l.Outcome), l.Ledger, hexutil.Encode(l.Sender[:]), l.Source.Hash.Hex(), strconv.FormatUint(l.Source.Block, 10), l.GasWei, l.FeesWei,
 		l.ID, sheet.Text(l.IdempotencyKey), sheet.Text(l.Reference), sheet.Text(l.LedgerReference), recipient, amount, sentEarlier, transfer,
-		destinationTx, destinationBlock, metadata, paidOut, sheet.Text(l.Account), revenue, l.GasShareWei, l.FeesShareWei,
+		destinationTx, destinationBlock, metadata, paidOut, sheet.Text(l.Account), revenue, l.GasShareWei, l.FeesShareWei, l.Onward,
 	}
 }

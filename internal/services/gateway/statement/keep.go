@@ -33,7 +33,7 @@ func (b *Books) Keep(ctx context.Context, final [len(protocol.Sides)]uint64) err
 		go func() {
 			err := errors.Join(b.keepHoldings(ctx, side, final[side]), b.keepCosts(ctx, side, kept.Ledgers[side], final[side]))
 			if err != nil {
-				err = fmt.Errorf("book %s: %w", side.Title(), err)
+				err = fmt.Errorf("book %s: %w", b.Deployment.Name(side), err)
 			}
 			failures <- err
 		}()

@@ -18,6 +18,7 @@ const rowsAtOnce = 4_096
 // span is the booked part of a period. On each ledger it has the blocks after opening, up to closing.
 type span struct {
 	transfer.Period
+	ledger           func(protocol.Side) string
 	kept             store.Books
 	opening, closing [len(protocol.Sides)]transfer.Block
 	batches          []int64
@@ -32,7 +33,7 @@ func (b *Books) open(ctx context.Context, period transfer.Period) (s span, err e
 	if err := checkKept(period, s.kept.EntriesFrom, "sums", "statement_retention"); err != nil {
 		return s, err
 	}
-	s.Period, s.rides = period, rides{}
+	s.Period, s.ledger, s.rides = period, b.Store.Ledger, rides{}
 	for side, ledger := range b.Ledgers {
 		next := s.kept.Ledgers[side].Next
 		if next == 0 {

@@ -20,6 +20,7 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 		return payments.Statement{}, err
 	}
 	made := payments.Statement{Treasury: b.Accounts[0], From: period.From, To: period.To, Through: s.To, Final: s.To.Equal(period.To)}
+	made.Route, made.AshgroveName, made.BrindleName = s.ledger(protocol.Brindle), b.Deployment.Name(protocol.Ashgrove), b.Deployment.Name(protocol.Brindle)
 	if made.Missing, err = b.missing(ctx, &s); err != nil {
 		return payments.Statement{}, err
 	}

@@ -179,7 +179,7 @@ func (t *session) decide(c *candidate, d *decision) error {
 	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 		c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 	}
-	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, d.claimants), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(c, d.made))
+	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, d.claimants), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
 	if c.answer.Err == nil && !c.isRecalled {
 		c.answer.Err = t.spend(c.Submission, d.allowances)
 	}

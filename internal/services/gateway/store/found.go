@@ -145,9 +145,9 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
 		c.takeAsRetry(isCertain)
 	case isCertain:
-		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.sentIn().Source().Title(), f.Block)
+		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, t.store.route.Labels[f.sentIn().Source()], f.Block)
 	default:
-		c.Refusal = f.doubt()
+		c.Refusal = f.doubt(t.store.route)
 	}
 	return isFound
 }
@@ -161,9 +161,9 @@ func (p Payment) errRespelled() error {
 }
 
 // doubt refuses a key that has the tag of a payment without a tail.
-func (f Found) doubt() error {
+func (f Found) doubt(route listing) error {
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
-		ErrConflict, f.Amount, f.Recipient, f.sentIn().Source().Title(), f.Block)
+		ErrConflict, f.Amount, f.Recipient, route.Labels[f.sentIn().Source()], f.Block)
 }
 
 func (p Payment) respelled() Payment {
@@ -254,7 +254,7 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[ID]
 				findings[p.ID] = Made
 			} else if isFound {
 				findings[p.ID] = KeyUsed
-			} else if findings[p.ID] == NotFound && orphans.doubt(p) != nil {
+			} else if findings[p.ID] == NotFound && orphans.doubt(s.route, p) != nil {
 				findings[p.ID] = Doubtful
 			}
 		}

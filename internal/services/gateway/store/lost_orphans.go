@@ -114,7 +114,7 @@ func lostOrphansLike[P interface{ likeness() Likeness }](t *session, of ...P) (l
 }
 
 // doubt refuses a payment of the treasury that is like a lost orphan.
-func (lost lostOrphans) doubt(p Payment) error {
+func (lost lostOrphans) doubt(route listing, p Payment) error {
 	if len(lost) == 0 || p.IsRefill || p.Request.InstantOnly {
 		return nil
 	}
@@ -123,13 +123,13 @@ func (lost lostOrphans) doubt(p Payment) error {
 		return nil
 	}
 	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s transaction %v, which a deep reorg and a loss of data have erased; "+
-		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, p.Queue.Direction().Destination().Title(), tx, NewSinceAdvice)
+		"if that was not this payment, ask the operator: %s", ErrConflict, p.Request.Amount, p.Request.Recipient, route.Labels[p.Queue.Direction().Destination()], tx, NewSinceAdvice)
 }
 
 // check passes a candidate that would not be sent, since the ledger or its note shows how it ended.
-func (lost lostOrphans) check(c *candidate, made foundByTag) error {
+func (lost lostOrphans) check(route listing, c *candidate, made foundByTag) error {
 	if len(lost) == 0 || c.was != payment.WasAccepted || made.has(c.likeness()) {
 		return nil
 	}
-	return lost.doubt(c.Payment)
+	return lost.doubt(route, c.Payment)
 }

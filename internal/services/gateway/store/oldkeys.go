@@ -78,7 +78,7 @@ func (t *session) checkOldKeys(p Payment, old foundByTag, otherwise error) error
 	}
 	for _, l := range spellings {
 		if i := slices.IndexFunc(old[l.Tag], func(f Found) bool { return f.Recipient == l.Recipient }); i >= 0 {
-			return old[l.Tag][i].doubt()
+			return old[l.Tag][i].doubt(t.store.route)
 		}
 	}
 	return otherwise

@@ -31,7 +31,7 @@ CREATE TABLE gateway_unnoted_refusals (id BIGINT PRIMARY KEY, since BIGINT NOT N
 var ErrManyRefusals = errors.New("this API key has had too many requests refused today (UTC), and the gateway records no more")
 
 // ErrRefusalPending takes the place of a refusal that a restore could still undo. The key is never accepted meanwhile.
-var ErrRefusalPending = errors.New("it will be refused once the treasury's next transaction on Brindle is final, so repeat the same request")
+var ErrRefusalPending = errors.New("it will be refused once the treasury's next transaction on the route's destination is final, so repeat the same request")
 
 // standing is how far a refusal has come.
 type standing int64

@@ -39,6 +39,8 @@ type listing struct {
 	Vault    common.Address
 	// Tokens says which route it is, since its name can change. A move of the bridge keeps the tokens.
 	Tokens string
+	// Ledgers has the names of its two ledgers in files, and Labels those in sentences.
+	Ledgers, Labels [len(protocol.Sides)]string
 }
 
 // Store is one route's part of a DB. It is safe for concurrent use. Its Close closes the whole database.
@@ -80,7 +82,8 @@ func (db *DB) view(number int64, route listing) *Store {
 
 func (db *DB) viewOf(route protocol.Route, treasury common.Address) *Store {
 	tokens := fmt.Sprintf("the tokens %v on chain %d and %v on chain %d", route.Ashgrove.Token, route.Ashgrove.ChainID, route.Brindle.Token, route.Brindle.ChainID)
-	s := db.view(0, listing{route.Name, route.IsFirst, treasury, route.Ashgrove.Bridge, tokens})
+	ledgers, labels := [...]string{route.Home, route.Name}, [...]string{route.Deployment.Name(protocol.Ashgrove), route.Deployment.Name(protocol.Brindle)}
+	s := db.view(0, listing{route.Name, route.IsFirst, treasury, route.Ashgrove.Bridge, tokens, ledgers, labels})
 	s.identity = fmt.Sprintf("the treasury %v, with %s", treasury, tokens)
 	return s
 }
@@ -240,3 +243,6 @@ func (db *DB) servedRoutes() []*Store {
 	defer db.mu.Unlock()
 	return slices.Collect(maps.Values(db.served))
 }
+
+// Ledger returns the name that one of the route's ledgers has in the network file.
+func (s *Store) Ledger(side protocol.Side) string { return s.route.Ledgers[side] }

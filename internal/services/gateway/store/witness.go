@@ -17,14 +17,18 @@ import (
 // ledger's last link has all that was committed before it. Acceptances, refusals, failures and cancellations leave no other trace outside.
 const Witness = protocol.Brindle
 
-// Ending is the reason of a payment that is shown as queued, because a restore could still undo its end unnoticed.
-var Ending = payments.Reason{
-	Code:    "ending",
-	Message: "It will not be sent. It fails or is cancelled once the treasury's next transaction on Brindle is final, which needs gas there.",
+// EndingCode is that of the reason of a payment that is shown as queued, because a restore could still undo its end unnoticed.
+const EndingCode = "ending"
+
+func (s *Store) ending() payments.Reason {
+	return payments.Reason{
+		Code:    EndingCode,
+		Message: "It will not be sent. It fails or is cancelled once the treasury's next transaction on " + s.route.Labels[Witness] + " is final, which needs gas there.",
+	}
 }
 
 // ErrUnwitnessed refuses new payments once acceptances have gone without a link for mostUnlinked. A restore could lose all of those unnoticed.
-var ErrUnwitnessed = errors.New("the treasury has sent nothing for two minutes on Brindle, or with several routes on Ashgrove; it needs gas there, a current node and a replica that leads")
+var ErrUnwitnessed = errors.New("the treasury has sent nothing for two minutes on the route's destination, or with several routes on the home ledger; it needs gas there, a current node and a replica that leads")
 
 const mostUnlinked = 2 * time.Minute
 
@@ -164,7 +168,7 @@ func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
 	held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = ANY($1) ORDER BY seq", seqsOf(stored))
 	for i := range shown {
 		if _, isHeld := slices.BinarySearch(held, stored[i].Seq); isHeld && stageOf(shown[i].Status).isUnpaid() {
-			shown[i].Progress = payments.Progress{Status: payments.Queued, Reason: Ending}
+			shown[i].Progress = payments.Progress{Status: payments.Queued, Reason: t.store.ending()}
 		}
 	}
 	return err

@@ -277,7 +277,7 @@ func (c *carrier) reportTrouble(ctx context.Context) {
 	gauge := c.metrics.stalled.WithLabelValues(c.side.String())
 	defer gauge.Set(0)
 	workedAt := time.Now()
-	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.side.Title()), nil, time.Second, func(context.Context) error {
+	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.config.Client.Deployment.Name(c.side)), nil, time.Second, func(context.Context) error {
 		err := c.chain.Trouble()
 		if errors.Is(err, sending.ErrOtherChain) { // That is normal while a new leader reads its batches. If it lasts, Plan and Watch report it.
 			err = nil

@@ -17,7 +17,7 @@ import (
 func (t *Treasury) readOldKeys(ctx context.Context, side protocol.Side) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	service.Loop(ctx, t.config.Log.With("task", "old keys", "ledger", side.Title()), nil, checkEvery, func(ctx context.Context) error {
+	service.Loop(ctx, t.config.Log.With("task", "old keys", "ledger", t.config.Client.Deployment.Name(side)), nil, checkEvery, func(ctx context.Context) error {
 		if err := t.readOldKeysOn(ctx, side); err != nil {
 			return fmt.Errorf("new payments wait until the treasury's old logs are read; if no node has them, see `trestle gateway forget-old-keys --help`: %w", err)
 		}
@@ -50,7 +50,7 @@ func (t *Treasury) readOldKeysOn(ctx context.Context, side protocol.Side) error 
 		}
 		if reached.IsUnread = oldest.Previous != (reading.ChainEnd{}); reached.IsUnread {
 			reporting.Do(func() {
-				t.config.Log.Info("reading old idempotency keys", "ledger", side.Title(), "back_to", oldest.Since.UTC())
+				t.config.Log.Info("reading old idempotency keys", "ledger", t.config.Client.Deployment.Name(side), "back_to", oldest.Since.UTC())
 			})
 		}
 		if err := t.config.Store.SaveOldKeys(ctx, side, reached, withoutTails(side, links)); err != nil {

@@ -63,7 +63,7 @@ func (c *carrier) delivered(ctx context.Context, number int64, after, repairedAt
 func (c *carrier) release(term context.Context, after uint64, unpaid []int64, done func(unpaid []int64)) {
 	waiting, stop := context.WithCancel(term)
 	defer stop()
-	repeat(waiting, c.config.Log.With("task", "release", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
+	repeat(waiting, c.config.Log.With("task", "release", "ledger", c.config.Client.Deployment.Name(c.side)), checkEvery, func(ctx context.Context) error {
 		_, err := c.doubtOrphans(ctx, after)
 		for _, seq := range unpaid {
 			if err != nil {
@@ -84,7 +84,7 @@ func (c *carrier) release(term context.Context, after uint64, unpaid []int64, do
 //
 // SECURITY: a node may have kept a transaction that a reorg has dropped. After the resume it would be delivered a second time.
 func (c *carrier) shutOutDropped(ctx context.Context) {
-	repeat(ctx, c.config.Log.With("task", "incident", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
+	repeat(ctx, c.config.Log.With("task", "incident", "ledger", c.config.Client.Deployment.Name(c.side)), checkEvery, func(ctx context.Context) error {
 		if !c.chain.IsRefused() {
 			return nil
 		}

@@ -89,7 +89,7 @@ func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	idleSince := time.Now()
-	repeat(ctx, t.config.Log.With("task", "check", "ledger", store.Witness.Title()), catchUpEvery, func(ctx context.Context) error {
+	repeat(ctx, t.config.Log.With("task", "check", "ledger", t.config.Client.Deployment.Name(store.Witness)), catchUpEvery, func(ctx context.Context) error {
 		newest, err := t.config.Client.NewestBlockTime(ctx, store.Witness)
 		if err == nil {
 			err = t.check(ctx, store.Witness)
@@ -116,7 +116,7 @@ func (t *Treasury) Watch(ctx context.Context) {
 		})
 	})
 	for _, side := range protocol.Sides {
-		log := t.config.Log.With("task", "check", "ledger", side.Title())
+		log := t.config.Log.With("task", "check", "ledger", t.config.Client.Deployment.Name(side))
 		tasks.Go(func() { repeat(ctx, log, checkEvery, func(ctx context.Context) error { return t.check(ctx, side) }) })
 	}
 }
@@ -134,7 +134,7 @@ func repeat(ctx context.Context, log *slog.Logger, interval time.Duration, step 
 func (c *carrier) mend(ctx context.Context) {
 	const patience = 3 * time.Second
 	soundAt := time.Now()
-	repeat(ctx, c.config.Log.With("task", "mend", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
+	repeat(ctx, c.config.Log.With("task", "mend", "ledger", c.config.Client.Deployment.Name(c.side)), checkEvery, func(ctx context.Context) error {
 		if !errors.Is(c.chain.Trouble(), sending.ErrOtherChain) {
 			soundAt = time.Now()
 			return nil
