@@ -57,6 +57,8 @@ type Account struct {
 	// Route is the one that the treasury, the balances and the queues are of. Routes names all that the replica serves.
 	Route  string   `json:"route"`
 	Routes []string `json:"routes" nullable:"false"`
+	// HomeLedger names the ledger that has the dollars. A route has the name of its other one.
+	HomeLedger string `json:"home_ledger"`
 
 	Treasury common.Address `json:"treasury"`
 	// Sponsor submits customers' orders. An order that names a submitter must name this one.

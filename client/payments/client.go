@@ -12,9 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const (
@@ -167,12 +170,17 @@ type Filter struct {
 	IdempotencyKey  string
 	Reference       string
 	LedgerReference string
-	Status          Status
-	Direction       protocol.Direction
-	From, Before    time.Time // of creation
-	OldestFirst     bool
-	Limit           int    // Zero means 25, and the most is 1,000.
-	Cursor          string // the Next of the page before
+	// These five search an index, which may lag by a second. Metadata is a whole value, under any name.
+	Recipient, Sender common.Address
+	Transaction       common.Hash
+	Transfer          transfer.ID
+	Metadata          string
+	Status            Status
+	Direction         protocol.Direction
+	From, Before      time.Time // of creation
+	OldestFirst       bool
+	Limit             int    // Zero means 25, and the most is 1,000.
+	Cursor            string // the Next of the page before
 }
 
 // List returns one page of payments. A page may be short or empty and still have a Next.
@@ -180,7 +188,8 @@ func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
 	query := url.Values{}
 	for name, value := range map[string]string{
 		"idempotency_key": filter.IdempotencyKey, "reference": filter.Reference, "status": string(filter.Status), "cursor": filter.Cursor,
-		"direction": string(filter.Direction), "ledger_reference": filter.LedgerReference, "route": filter.Route,
+		"direction": string(filter.Direction), "ledger_reference": filter.LedgerReference, "route": filter.Route, "metadata": filter.Metadata,
+		"recipient": textOf(filter.Recipient), "sender": textOf(filter.Sender), "transaction": textOf(filter.Transaction), "transfer": textOf(filter.Transfer),
 	} {
 		if value != "" {
 			query.Set(name, value)
@@ -198,6 +207,17 @@ func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
 		query.Set("limit", strconv.Itoa(filter.Limit))
 	}
 	return call[Page](ctx, c, outgoing{method: http.MethodGet, path: "/v1/payments?" + query.Encode()})
+}
+
+// textOf returns nothing for a zero value.
+func textOf[T interface {
+	comparable
+	String() string
+}](value T) string {
+	if value == *new(T) {
+		return ""
+	}
+	return value.String()
 }
 
 // Events returns up to 1,000 of the events after the one with that Number. Zero starts from the oldest that is kept.

@@ -13,7 +13,7 @@ import (
 func gatewayCommand() *cobra.Command {
 	command := serviceCommand("gateway", "Take a company's payments over HTTP, and pay each once", gateway.LoadConfig, gateway.Run)
 	command.AddCommand(accountsCommand(), gatewayKeysCommand(), gatewayWebhooksCommand())
-	command.AddCommand(apiKeyCommand(), backupCommand(), recoverCommand(), doubtsCommand(), settleCommand(), forgetWebhookCommand(), forgetOldKeysCommand())
+	command.AddCommand(apiKeyCommand(), findCommand(), backupCommand(), recoverCommand(), doubtsCommand(), settleCommand(), forgetWebhookCommand(), forgetOldKeysCommand())
 	return command
 }
 

@@ -11,3 +11,5 @@ With 90 of 100 spent, it moves that clock on by a day, and wants 200 for 50 more
 **The fix, if that case is given up,** is to take the day from `trueTime` of [clock-1](clock-1.md) in place of the database's clock. The case would then need days that pass on all clocks, which libfaketime cannot do to a Go program.
 
 **Until then,** keep the database's clock right.
+
+A second reader agrees that no gateway can tell that case from a wrong clock.

@@ -21,4 +21,6 @@ The test's 20 s hold again, with one good payment in 600, one in ten and two in 
 
 The same holds for a hook that answers a known payment at once, without a worker, while it hangs on all others. It looks like A for good, so one wave of up to 256 can meet its return.
 
+A second reader found no way round this: an empty or a cancelled request does not tell A from B either.
+
 **Cost.** A hook that hangs can have about 1,000 requests open for each queue, once for each payment and leader. It can be asked about a payment that has been sent, and that decision is ignored.

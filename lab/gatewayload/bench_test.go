@@ -24,7 +24,8 @@ import (
 var (
 	lasts  = flag.Duration("lasts", 36*time.Second, "how long each load lasts")
 	stored = flag.Int("stored", 40_000_000, "the payments that a large database has")
-	dumps  = flag.Duration("dumps", 4*time.Minute, "how long a backup holds its snapshot before the load is measured again")
+	dumps  = flag.Duration("dumps", 4*time.Minute, "how long a backup has run when the load is measured for the last time")
+	rates  = flag.String("rates", "5000,10000,15000,20000,25000,30000", "the payments a second that BenchmarkPeak offers in turn")
 )
 
 // pay sends one new payment, to the replicas in turn, and reports whether it was acknowledged before ctx ended.
@@ -73,21 +74,43 @@ func (r *rig) play(rate int, duration time.Duration) time.Duration {
 	return waits[len(waits)*99/100]
 }
 
-// measure reports the p99 of a load, and the cores that it takes.
-func (r *rig) measure(rate int, prefix string) time.Duration {
+// usage is a load's p99, and the cores that it took.
+type usage struct {
+	p99      time.Duration
+	server   float64
+	replicas []float64
+}
+
+func (r *rig) timed(rate int, duration time.Duration) (used usage) {
 	var backend int
 	must.Do(r.connect().QueryRow(r.b.Context(), "SELECT pg_backend_pid()").Scan(&backend))
-	server, replicas := must.Get(strconv.Atoi(statOf(backend)[1])), []int{}
+	pids := []int{must.Get(strconv.Atoi(statOf(backend)[1]))}
 	for _, replica := range r.running {
-		replicas = append(replicas, replica.Process.Pid)
+		pids = append(pids, replica.Process.Pid)
 	}
-	start, serverBefore, replicasBefore := time.Now(), cpuOf(server), cpuOf(replicas...)
-	p99 := r.play(rate, *lasts)
+	start, cores := time.Now(), make([]float64, len(pids))
+	for i, pid := range pids {
+		cores[i] = cpuOf(pid)
+	}
+	used.p99 = r.play(rate, duration)
+	for i, pid := range pids {
+		cores[i] = (cpuOf(pid) - cores[i]) / time.Since(start).Seconds()
+	}
+	used.server, used.replicas = cores[0], cores[1:]
+	return used
+}
+
+// measure reports the usage of a load.
+func (r *rig) measure(rate int, prefix string) {
+	used := r.timed(rate, *lasts)
+	var replicas float64
+	for _, cores := range used.replicas {
+		replicas += cores
+	}
 	r.b.ReportMetric(0, "ns/op")
-	r.b.ReportMetric(p99.Seconds()*1000, prefix+"p99-ms")
-	r.b.ReportMetric((cpuOf(server)-serverBefore)/time.Since(start).Seconds(), prefix+"db-cores")
-	r.b.ReportMetric((cpuOf(replicas...)-replicasBefore)/time.Since(start).Seconds(), prefix+"gateway-cores")
-	return p99
+	r.b.ReportMetric(used.p99.Seconds()*1000, prefix+"p99-ms")
+	r.b.ReportMetric(used.server, prefix+"db-cores")
+	r.b.ReportMetric(replicas, prefix+"gateway-cores")
 }
 
 // BenchmarkPeak raises the rate until the p99 is over 100 ms. Each step lasts an Ashgrove block, and the ledgers may fall behind.
@@ -96,11 +119,12 @@ func BenchmarkPeak(b *testing.B) {
 		b.Run(fmt.Sprint("replicas-", replicas), func(b *testing.B) {
 			r, best := newRig(b, setup{replicas: replicas, keys: 100}), 0
 			r.play(1_000, 2*time.Second)
-			for _, rate := range []int{2_000, 4_000, 6_000, 8_000, 10_000, 13_000, 16_000, 20_000, 25_000, 30_000} {
-				p99 := r.play(rate, 12*time.Second)
-				if b.Logf("%d a second: p99 %v", rate, p99.Round(time.Millisecond)); p99 <= 100*time.Millisecond {
+			for text := range strings.SplitSeq(*rates, ",") {
+				rate := must.Get(strconv.Atoi(text))
+				used := r.timed(rate, 12*time.Second)
+				if b.Logf("%d a second: p99 %v, cores of PostgreSQL %.2f, of each replica %.1f", rate, used.p99.Round(time.Millisecond), used.server, used.replicas); used.p99 <= 100*time.Millisecond {
 					best = rate
-				} else if p99 > time.Second {
+				} else if used.p99 > 300*time.Millisecond {
 					break
 				}
 			}
@@ -116,50 +140,17 @@ func BenchmarkDistantDatabase(b *testing.B) {
 	r.measure(3_000, "")
 }
 
-func BenchmarkKeys(b *testing.B) {
-	r := newRig(b, setup{replicas: 2, keys: 20_000})
-	r.play(2_000, 10*time.Second) // Each has then paid today.
-	r.measure(600, "")
-}
-
-// BenchmarkWebhooks gives every webhook every event.
+// BenchmarkWebhooks gives every webhook every event, while 20,000 keys are in use.
 func BenchmarkWebhooks(b *testing.B) {
 	for _, webhooks := range []int{20, 100} {
 		b.Run(fmt.Sprint(webhooks), func(b *testing.B) {
-			r := newRig(b, setup{replicas: 2, webhooks: webhooks})
-			r.play(600, 24*time.Second) // Payments then end as fast as they come.
+			r := newRig(b, setup{replicas: 2, keys: 20_000, webhooks: webhooks})
+			r.play(600, 34*time.Second) // Each key has then paid, and payments end as fast as they come.
 			before := r.hooked.Load()
 			r.measure(600, "")
 			b.ReportMetric(float64(r.hooked.Load()-before)/float64(webhooks)/lasts.Seconds()/1e6, "MB/s-a-webhook")
 		})
 	}
-}
-
-// BenchmarkLargeDatabase has rows that belong to no payment in every index that is written at random. It measures before
-// a session takes a snapshot, as pg_dump does, and again when that is some minutes old.
-func BenchmarkLargeDatabase(b *testing.B) {
-	r := newRig(b, setup{replicas: 2})
-	for _, replica := range r.running {
-		stop(replica)
-	}
-	conn := r.connect()
-	var drop, create string
-	must.Do(conn.QueryRow(b.Context(), `SELECT string_agg('DROP INDEX ' || indexname, ';'), string_agg(indexdef, ';')
-		FROM pg_indexes WHERE indexname LIKE 'gateway_payments_by%'`).Scan(&drop, &create))
-	for _, statement := range []string{drop, fmt.Sprintf(`INSERT INTO gateway_payments
-		SELECT n, hashint8extended(n, 1) & -2, n %% 2 * hashint8extended(n, 2), hashint8extended(n, 3), 0, '' FROM generate_series(%d, -1) n`, -*stored),
-		"SET maintenance_work_mem = '1GB'; SET work_mem = '1GB';" + create,
-		`DO $$ BEGIN IF to_regclass('gateway_spare_keys') IS NOT NULL THEN
-			INSERT INTO gateway_spare_keys SELECT DISTINCT id, ''::BYTEA FROM gateway_payments ORDER BY id; END IF; END $$`, "VACUUM ANALYZE", "CHECKPOINT",
-	} {
-		must.Get(conn.Exec(b.Context(), statement))
-	}
-	r.startReplicas()
-	r.play(600, 24*time.Second)
-	r.measure(600, "")
-	must.Get(conn.Exec(b.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT 1"))
-	r.play(600, *dumps)
-	r.measure(600, "dump-")
 }
 
 // BenchmarkLostPrimary times the first commit that any server confirms, and the first acknowledgement. A machine that is

@@ -2,5 +2,5 @@
 //
 //	go test -C lab ./gatewayload -bench . -benchtime 1x -timeout 2h -bin ../../bin
 //
-// They need Linux, about 24 idle cores, 10 GB of disk and 256 ports from -port. journal/gateway-way-in.md has results.
+// They need Linux, about 24 idle cores, 30 GB of disk and 256 ports from -port. journal/gateway-way-in.md has results.
 package gatewayload

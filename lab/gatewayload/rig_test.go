@@ -58,6 +58,7 @@ type setup struct {
 	replicas, keys, webhooks int
 	roundTrip                time.Duration // to the database
 	hasPatroni               bool
+	stored                   int // the payments that its database begins with
 }
 
 // rig is a light network, with replicas and a database of its own.
@@ -92,6 +93,12 @@ func newRig(b *testing.B, s setup) *rig {
 		r.location = regexp.MustCompile(`(?m)^database = .(.*).$`).FindStringSubmatch(r.labConfig())[1]
 	} else {
 		r.location = databasetest.NewServer(b, databasetest.GatewaySettings...).URL("postgres")
+	}
+	if s.stored > 0 {
+		fill := exec.CommandContext(b.Context(), "go", "test", "-C", "../..", "./internal/services/gateway/store", "-run=NONE", "-bench=Fill", "-benchtime=1x", "-timeout=1h",
+			fmt.Sprint("-stored=", s.stored), "-database="+r.location)
+		fill.Stdout, fill.Stderr = os.Stdout, os.Stderr
+		must.Do(fill.Run())
 	}
 	r.startReplicas()
 	return r
@@ -131,10 +138,12 @@ func (r *rig) await(isMet func() bool) {
 
 func (r *rig) startReplicas() {
 	var tables strings.Builder
-	r.urls, r.secrets, r.running = nil, nil, nil
 	for i := range max(r.keys, 1) {
 		r.secrets = append(r.secrets, fmt.Sprint("secret-", i))
 		fmt.Fprintf(&tables, "[[api_key]]\nname = 'key-%d'\nsha256 = '%s'\nscopes = ['pay']\ndaily_amount = '1000000000'\n", i, intake.HashSecret(r.secrets[i]))
+	}
+	if r.stored > 0 {
+		fmt.Fprintf(&tables, "[[api_key]]\nname = 'support'\nsha256 = '%s'\nscopes = ['read', 'owner']\n", intake.HashSecret(ownersSecret))
 	}
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, posted *http.Request) {
 		size, _ := io.Copy(io.Discard, posted.Body)

@@ -24,6 +24,11 @@ type listInput struct {
 	IdempotencyKey  string             `query:"idempotency_key" maxLength:"255" doc:"Finds the one payment that has this key. It excludes all filters but route."`
 	Reference       string             `query:"reference"`
 	LedgerReference string             `query:"ledger_reference"`
+	Recipient       string             `query:"recipient" maxLength:"100" doc:"An address. This filter and the next four search an index, which may lag by a second."`
+	Sender          string             `query:"sender" maxLength:"100" doc:"The treasury, or the customer who signed an order."`
+	Transaction     string             `query:"transaction" maxLength:"100" doc:"The hash of any transaction that the payment names."`
+	Transfer        string             `query:"transfer" maxLength:"100" doc:"A transfer's ID, such as deposits/0/17."`
+	Metadata        string             `query:"metadata" maxLength:"2000" doc:"A whole value of the metadata, under any name."`
 	Status          payments.Status    `query:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
 	Direction       protocol.Direction `query:"direction" enum:"deposits,payouts"`
 	From            time.Time          `query:"created_from"`
@@ -58,6 +63,10 @@ func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, err
 	}
 	filter := store.Filter{
 		Reference: input.Reference, LedgerReference: input.LedgerReference, Status: input.Status, Direction: input.Direction, From: input.From, Before: input.Before,
+	}
+	var refused *refusal
+	if filter.Search, refused = s.searchOf(input); refused != nil {
+		return payments.Page{}, refused
 	}
 	if input.IdempotencyKey != "" {
 		if filter != (store.Filter{}) {
@@ -114,7 +123,7 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 	}
 	caller := callerOf(ctx)
 	account := payments.Account{
-		Route: route.Name, Routes: names(s.Routes),
+		Route: route.Name, Routes: names(s.Routes), HomeLedger: route.Ledger(protocol.Ashgrove),
 		Treasury: route.Treasury, Sponsor: route.Sponsor, Balances: route.Balances(), Float: route.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
 		APIKey: caller.Limits(), BrindleChainID: route.Brindle.ChainID, BackedToken: route.Brindle.Token,
 	}

@@ -133,6 +133,8 @@ func prefixOf(term uint64) int64 { return int64(term >> 32) }
 // run is sorted postings, in 2^bits blocks.
 type run struct {
 	id, bits, count int64
+	// stamp is random. It tells the run from one that got the same id after a loss of data.
+	stamp int64
 	// low and high bound its values.
 	low, high int64
 	// It has the terms whose prefixes are from one up to, but without, another. A merge raises its target's to and its sources' from.
@@ -154,7 +156,7 @@ func manifestFormat(c *coder, m *manifest) {
 	number(c, &m.folded)
 	number(c, &m.lastRun)
 	list(c, &m.runs, func(r *run) {
-		for _, field := range []*int64{&r.id, &r.bits, &r.count, &r.low, &r.high, &r.from, &r.to, &r.into, &r.stride} {
+		for _, field := range []*int64{&r.id, &r.stamp, &r.bits, &r.count, &r.low, &r.high, &r.from, &r.to, &r.into, &r.stride} {
 			number(c, field)
 		}
 		c.flag(&r.isSweep)
@@ -234,17 +236,28 @@ func (v *indexView) inLog(w wanted) (found []posting, _ error) {
 	return found, v.checkLog(wholeLog)
 }
 
-// inRuns takes one round trip.
+// inRuns takes one round trip, unless it has nothing to ask.
 func (v *indexView) inRuns(w wanted, runs []run) (found []posting, _ error) {
+	cached := v.t.store.blocks.of(v)
 	var keys []int64
 	for _, r := range runs {
+		last := int64(-1)
 		for _, term := range w.terms {
-			if prefix := prefixOf(term); r.from <= prefix && prefix < r.to {
-				keys = append(keys, r.keyOf(prefix))
+			prefix := prefixOf(term)
+			if key := r.keyOf(prefix); r.from <= prefix && prefix < r.to && key != last {
+				if b := cached.get(key); b != nil {
+					found = w.pick(found, *b)
+				} else {
+					keys = append(keys, key)
+				}
+				last = key
 			}
 		}
 	}
-	err := v.t.eachBlock(slices.Compact(keys), func(b block) { found = w.pick(found, b) })
+	err := v.t.eachBlock(keys, func(b block) {
+		cached.put(b)
+		found = w.pick(found, b)
+	})
 	return found, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -165,7 +166,7 @@ func bitsFor(count, size int64) int64 {
 // add lists a run that has no block yet.
 func (v *indexView) add(expected int64) *run {
 	v.lastRun++
-	v.runs = append(v.runs, run{id: v.lastRun*int64(indexCount) + int64(v.index), bits: bitsFor(expected, shapes[v.index].perBlock), low: math.MaxInt64})
+	v.runs = append(v.runs, run{id: v.lastRun*int64(indexCount) + int64(v.index), stamp: rand.Int64(), bits: bitsFor(expected, shapes[v.index].perBlock), low: math.MaxInt64})
 	return &v.runs[len(v.runs)-1]
 }
 

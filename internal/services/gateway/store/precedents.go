@@ -27,7 +27,7 @@ type precedents struct {
 	orphans       lostOrphans
 }
 
-// precedents takes two round trips for new keys that have no rivals.
+// precedents takes one or two round trips for new keys that have no rivals.
 func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	earlier := &precedents{
 		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
@@ -42,11 +42,8 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	var withKeys, withClaims []Payment
 	day, first := t.store.day.Load(), t.on(t.store.base)
 	t.queueState()
-	t.queuePayments(&withKeys, "id = ANY($1)", ids)
-	t.queueStubs(earlier.stubs, ids)
 	t.queueSpares(earlier.spares, ids)
 	used := t.queueUsedKeys()
-	t.queueRefusals(earlier.refusals, ids)
 	t.queueSpending(day, earlier.allowances)
 	t.queueLosses(earlier.losses)
 	if len(claims) > 0 {
@@ -67,16 +64,27 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 		t.store.day.Store(dayOf(t.now))
 		t.queueSpending(dayOf(t.now), earlier.allowances)
 	}
-	for _, p := range withKeys {
-		earlier.byID[p.ID] = newcomer{Payment: p}
-	}
+	isAllSpared := t.state.Unspared.Steps == 0
 	if t.store.number != 0 {
 		var err error
 		if earlier.ofFirstRoute, err = first.unsparedAmong(ids); err != nil {
 			return nil, err
 		}
+		isAllSpared = first.state.Unspared.Steps == 0
 	}
-	return earlier, errors.Join(used.checkSpares(earlier.spares, ids), t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
+	// A key that has no spare has no other record either, as checkSpares makes sure. Almost all keys are such.
+	if known := slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return isAllSpared && len(earlier.spares[id].all) == 0 }); len(known) > 0 {
+		t.queuePayments(&withKeys, "id = ANY($1)", known)
+		t.queueStubs(earlier.stubs, known)
+		t.queueRefusals(earlier.refusals, known)
+	}
+	if err := used.checkSpares(earlier.spares, ids); err != nil {
+		return nil, err
+	}
+	for _, p := range withKeys {
+		earlier.byID[p.ID] = newcomer{Payment: p}
+	}
+	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
 }
 
 // addNewcomers makes no query unless a key has a spare and no payment.

@@ -192,9 +192,9 @@ func (s *state) chainEnd(side protocol.Side) (end reads.LinkHash) {
 }
 
 // put sets a key of a map that may be nil.
-func put[V any](m *map[string]V, key string, value V) {
+func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {
-		*m = map[string]V{}
+		*m = map[K]V{}
 	}
 	(*m)[key] = value
 }

@@ -56,6 +56,8 @@ type DB struct {
 	directory        atomic.Pointer[directoryRead]
 	readingDirectory chan struct{}
 
+	blocks blockCache
+
 	feedWrites chan *feedWrite
 	background context.Context
 	stop       context.CancelFunc
