@@ -70,7 +70,7 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 		"gateway": {
 			func(path string) error { _, err := gateway.LoadConfig(path); return err },
 			[]mistake{
-				{`"cancel"`, `"write"`, "api_key 1: its scopes"}, {`sha256 = "`, `sha256 = "trestle_`, "not the secret"}, {`"50h"`, `"0s"`, "retention"},
+				{`"cancel"`, `"write"`, "api_key 1: its scopes"}, {`sha256 = "`, `sha256 = "trestle_`, "not the secret"}, {`"2880h"`, `"0s"`, "retention"},
 				{`"100000"`, "100000", "in quotes"}, {`"10000"`, "10_000", "in quotes"}, {`"1000000"`, "1000000", "in quotes"},
 				{`"100000"`, `"100,000"`, "not an amount"}, {"https://app.example/screen", "app", "[screening]"}, {"https://app.example/events", "app", "webhook 1"},
 				{"[screening]", "[[api_key]]\nname = 'backend'\nscopes = ['pay']\nsha256 = '" + strings.Repeat("a", 64) + "'\n[screening]", "needs the same"},

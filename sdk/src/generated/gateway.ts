@@ -423,6 +423,7 @@ export interface components {
             /** Format: int64 */
             brindle_chain_id: number;
             float: string;
+            home_ledger: string;
             limits?: components["schemas"]["Limits"];
             /** Format: double */
             max_queue_seconds: number;
@@ -1524,6 +1525,16 @@ export interface operations {
                 idempotency_key?: string;
                 reference?: string;
                 ledger_reference?: string;
+                /** @description An address. This filter and the next four search an index, which may lag by a second. */
+                recipient?: string;
+                /** @description The treasury, or the customer who signed an order. */
+                sender?: string;
+                /** @description The hash of any transaction that the payment names. */
+                transaction?: string;
+                /** @description A transfer's ID, such as deposits/0/17. */
+                transfer?: string;
+                /** @description A whole value of the metadata, under any name. */
+                metadata?: string;
                 status?: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";
                 direction?: "deposits" | "payouts";
                 created_from?: string;
