@@ -22,7 +22,7 @@ import (
 
 func TestTheOwnerManagesAPartnerThroughARestore(t *testing.T) {
 	s := networktest.Quick()
-	s.Gateway = scenario.GatewaySettings{Accounts: 1}
+	s.Gateway = scenario.GatewaySettings{Accounts: 1, Float: 1_000}
 	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
 	urls, keyFile, snapshot := w.net.GatewayURLs(), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "disk")
 	w.must(os.WriteFile(keyFile, []byte(w.net.OwnerKey()+"\r\n"), 0o600))
@@ -46,7 +46,7 @@ func TestTheOwnerManagesAPartnerThroughARestore(t *testing.T) {
 	asOwner(0, "whsec_", "webhooks", "set", "acme", "books", receiver.URL, "--allow-private")
 	partner := must.Get(payments.Open(payments.Config{URLs: urls[1:], APIKey: secret}))
 	defer partner.Close()
-	request := payments.Request{Recipient: common.Address{0x5e}, Amount: 3 * dollar}
+	request := payments.Request{Recipient: common.Address{0x5e}, Amount: 3 * dollar, Speed: payments.Instant}
 	must.Get(partner.Create(w.ctx, "first", request))
 	if _, err := partner.Create(w.ctx, "second", request); !errors.Is(err, payments.LimitExceeded) {
 		t.Errorf("over the limit, it gets %v", err)
