@@ -47,7 +47,7 @@ type key struct {
 	told
 }
 
-func (k *key) route() *route { return k.purpose.ledger.route }
+func (k *key) route() *route { return k.purpose.route }
 
 // decision is what the company's screening comes to.
 func (k *key) decision() payments.Action {
@@ -197,7 +197,7 @@ func (w *world) create(group []*key) {
 // createOther uses a key that has ended for a different payment, which must never be made.
 func (w *world) createOther(k *key, on *route) {
 	request, p := k.request, on.newPurpose(k.request.Direction, 1)
-	request.Route, request.Recipient, request.Amount = on.requested(), p.to, p.amount
+	request.Route, request.Recipient, request.Amount, request.Onward = on.requested(), p.to, p.amount, ""
 	w.reached("key used with another body")
 	if _, refused, isAnswered := w.call(k.account.secret(), http.MethodPost, "/v1/payments", k.text, request, new(payments.Payment)); isAnswered && refused == nil {
 		w.fail(paidTwice, "%s has ended, and was accepted for another payment", k.name)

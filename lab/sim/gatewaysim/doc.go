@@ -9,6 +9,7 @@
 //	process.go             the code under test. No other file imports the gateway
 //	traffic.go, company.go what the company and its customers want, and the requests that they make
 //	account.go             whose they are, and what the other accounts must not see
+//	onward.go              payments from one destination to the other
 //	faults.go, operator.go what goes wrong, and who restores and recovers
 //	incident.go            too deep a reorg, and its repair
 //	judge.go               what must never happen, and what must happen once the faults end

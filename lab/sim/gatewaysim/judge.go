@@ -48,6 +48,8 @@ func (r *route) fail(kind, format string, args ...any) {
 // The judge counts payments by the token's own logs, and so needs no format of the gateway or the bridge. Up to six purposes
 // share a recipient, and each adds 1 to a different decimal of what it has received.
 type purpose struct {
+	// route pays it. That is not its ledger's route if it goes onward.
+	route  *route
 	ledger *ledger
 	to     common.Address
 	amount protocol.Amount
@@ -60,7 +62,7 @@ type purpose struct {
 }
 
 func (r *route) newPurpose(direction protocol.Direction, dollars int) *purpose {
-	p := &purpose{ledger: r.ledgers[direction.Destination()], to: common.BigToAddress(big.NewInt(int64(0x10000 + len(r.purposes)))), digit: 1}
+	p := &purpose{route: r, ledger: r.ledgers[direction.Destination()], to: common.BigToAddress(big.NewInt(int64(0x10000 + len(r.purposes)))), digit: 1}
 	if n := len(r.purposes); n > 0 && r.purposes[n-1].digit*10 < protocol.Unit && !r.purposes[n-1].isShunned && r.chance(0.5) {
 		p.to, p.digit = r.purposes[n-1].to, r.purposes[n-1].digit*10
 	}
@@ -117,9 +119,9 @@ func (k *key) hasSucceeded() bool { return k.end == payments.Succeeded }
 // judgeLedgers runs after every block and every end.
 func (r *route) judgeLedgers() {
 	for _, p := range r.purposes {
-		if p.ledger.route == r {
-			r.judgePurpose(p)
-		} else if p.timesPaid(r.ledgers[p.ledger.Side].head()) > 0 {
+		if own := r.ledgers[p.ledger.Side]; own.network == p.ledger.network {
+			p.route.judgePurpose(p)
+		} else if p.timesPaid(own.head()) > 0 {
 			r.fail(moneyAstray, "%s has paid %s", r.Name, p)
 		}
 	}
@@ -208,6 +210,11 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 	if k.end != "" && asked.losses > k.endedIn {
 		w.reached("ended again after a loss: " + string(k.end))
 	}
+	if o := k.request.Order; o != nil && payment.Status == payments.Succeeded && payment.Reason.Code == "" && payment.FeePaid != o.Fee {
+		k.route().fail(wrongAnswer, "%s has a fee of %s, and shows %s", k.name, o.Fee, payment.FeePaid)
+	} else if payment.FeePaid != 0 {
+		w.reached("fee paid")
+	}
 	isFirst := k.end == ""
 	if k.end, k.last = payment.Status, payment.Progress; asked.losses > k.endedIn {
 		k.endedIn, k.endedAt = asked.losses, time.Now()
@@ -279,7 +286,7 @@ func (w *world) repeatAll() {
 func (r *route) isBusy() bool {
 	for _, l := range r.ledgers {
 		for lane, consumed := range l.status().Consumed() {
-			if consumed.Count < uint64(len(l.other().head().outbox[lane])) {
+			if consumed.Count < uint64(len(l.other().head().outbox[r.index][lane])) {
 				return true
 			}
 		}
@@ -287,22 +294,24 @@ func (r *route) isBusy() bool {
 	return false
 }
 
-// balanceBooks wants the treasury to have spent exactly what its keys' recipients have received.
+// balanceBooks wants the treasury to have spent exactly what its keys' recipients have received, and to have the fees of the paid orders.
 func (r *route) balanceBooks() {
-	var paid protocol.Amount
+	var paid, earned protocol.Amount
 	for _, p := range r.purposes {
-		if p.ledger.route != r {
+		if p.route != r {
 			continue
 		}
 		times := p.timesPaid(p.ledger.head())
 		if len(p.keys) > 0 && p.keys[0].request.Order == nil {
 			paid += protocol.Amount(times) * p.amount
+		} else if len(p.keys) > 0 {
+			earned += protocol.Amount(times) * p.keys[0].request.Order.Fee
 		}
 		if times > p.count(func(k *key) bool { return k.hasSucceeded() || k.end == "" && k.id != "" }) {
 			r.fail(falseFailure, "the ledger has paid %d times %s", times, p)
 		}
 	}
-	if left := r.treasuryHolds(); left+paid != r.opening {
-		r.fail(moneyAstray, "the treasury had %s, has %s, and has paid %s", r.opening, left, paid)
+	if left := r.treasuryHolds(); left+paid != r.opening+earned {
+		r.fail(moneyAstray, "the treasury had %s, has %s, has paid %s, and has earned %s", r.opening, left, paid, earned)
 	}
 }

@@ -22,13 +22,21 @@ import (
 
 var transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
 
-// ledger is the truth about one chain. Processes see it only through a node.
+// ledger is one route's end on a network.
 type ledger struct {
-	w     *world
+	*network
 	route *route
 	protocol.Side
-	chain    *evmtest.Chain
 	contract bridge.Bridge
+}
+
+// network is the truth about one chain. Processes see it only through a node.
+type network struct {
+	w     *world
+	chain *evmtest.Chain
+	ends  []*ledger
+	// parcels are those of the canonical blocks and of orphans, until a final block shows that they have gone on.
+	parcels []parcel
 
 	// history is every branch that has been canonical, oldest first.
 	history []branch
@@ -53,11 +61,11 @@ type block struct {
 	// since is the index in the history of the first branch that had it.
 	since    int
 	receipts []receipt
-	outbox   [protocol.Lanes][]bridge.Queued
+	outbox   [mostRoutes][protocol.Lanes][]bridge.Queued
 	// received is all that the ledger's token has ever moved to each account.
 	received map[common.Address]protocol.Amount
 	answers  map[string]answer
-	status   *bridge.Status
+	status   [mostRoutes]*bridge.Status
 }
 
 // transaction is signed if the gateway sent it. Any other takes its sender's next nonce.
@@ -85,17 +93,21 @@ func (l *ledger) final(lane int) *block {
 }
 
 func (l *ledger) status() bridge.Status {
-	b := l.head()
-	if b.status == nil {
-		b.status = new(must.Get(l.contract.Status(context.Background(), b.Hash)))
+	known := &l.head().status[l.route.index]
+	if *known == nil {
+		*known = new(must.Get(l.contract.Status(context.Background(), l.head().Hash)))
 	}
-	return *b.status
+	return **known
 }
 
 func (l *ledger) produce(every time.Duration) {
 	for {
 		if time.Sleep(every); !l.isHalted && !l.isStopped && l.head().Time < uint64(time.Now().Unix()) {
-			l.publish(l.extend(l.canonical(), uint64(time.Now().Unix()), append(l.delivery(), l.take(1)...)))
+			offered := l.forwarding()
+			for _, end := range l.ends {
+				offered = append(offered, end.delivery()...)
+			}
+			l.publish(l.extend(l.canonical(), uint64(time.Now().Unix()), append(offered, l.take(1)...)))
 		}
 	}
 }
@@ -117,7 +129,7 @@ func (l *ledger) delivery() []*transaction {
 func (l *ledger) waiting() (status bridge.Status, entries []protocol.Entry) {
 	status = l.status()
 	for lane, consumed := range status.Consumed() {
-		outbox := l.other().final(lane).outbox[lane]
+		outbox := l.other().final(lane).outbox[l.route.index][lane]
 		for _, queued := range outbox[min(consumed.Count, uint64(len(outbox))):] {
 			entries = append(entries, queued.Entry)
 		}
@@ -205,12 +217,16 @@ func (l *ledger) enter(parent *block, made evmtest.Block) *block {
 	if len(b.Logs) > 0 {
 		b.received = maps.Clone(b.received)
 	}
-	queueing := slices.DeleteFunc(slices.Clone(b.Logs), func(log types.Log) bool {
-		return log.Address != l.contract.End.Bridge || !slices.Contains(bridge.QueueTopics, log.Topics[0])
-	})
-	for _, run := range must.Get(l.contract.ParseRuns(queueing)) {
-		b.outbox[run.Lane] = append(slices.Clip(b.outbox[run.Lane]), run.Queued()...)
+	for _, end := range l.ends {
+		queueing := slices.DeleteFunc(slices.Clone(b.Logs), func(log types.Log) bool {
+			return log.Address != end.contract.End.Bridge || !slices.Contains(bridge.QueueTopics, log.Topics[0])
+		})
+		outbox := &b.outbox[end.route.index]
+		for _, run := range must.Get(end.contract.ParseRuns(queueing)) {
+			outbox[run.Lane] = append(slices.Clip(outbox[run.Lane]), run.Queued()...)
+		}
 	}
+	l.noteParcels(b)
 	for _, log := range b.Logs {
 		if log.Address == l.contract.End.Token && log.Topics[0] == transferTopic {
 			b.received[common.BytesToAddress(log.Topics[2][:])] += protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())
@@ -244,7 +260,9 @@ func (l *ledger) publish(blocks []*block) {
 		l.chain.Blocks = append(l.chain.Blocks, b.Block)
 	}
 	l.history = append(l.history, branch{time.Now(), blocks})
-	l.route.judgeLedgers()
+	for _, end := range l.ends {
+		end.route.judgeLedgers()
+	}
 }
 
 // reorg replaces the last blocks with as many others. Each orphaned transaction is lost, or goes back to the pool.

@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -132,7 +133,19 @@ func (p *process) quorum(r *route, side protocol.Side) *ethrpc.Quorum {
 }
 
 func (p *process) openClient(r *route) *sending.Client {
-	return must.Get(sending.OpenThrough(client.Config{Deployment: r.Deployment}, func(side protocol.Side) *ethrpc.Quorum { return p.quorum(r, side) }))
+	config := client.Config{Deployment: r.Deployment, Routes: map[string]client.NodeConfig{}}
+	if r.sharesHome {
+		config.Network, config.Routes[r.other().Name] = protocol.Network{r.routes[0].Route, r.routes[1].Route}, client.NodeConfig{URLs: []string{"http://simulated"}}
+	}
+	return must.Get(sending.Over(reading.OpenWith(config, func(chainID uint64, _ ...string) *ethrpc.Quorum {
+		switch chainID {
+		case r.Ashgrove.ChainID:
+			return p.quorum(r, protocol.Ashgrove)
+		case r.Brindle.ChainID:
+			return p.quorum(r, protocol.Brindle)
+		}
+		return p.quorum(r.other(), protocol.Brindle)
+	})))
 }
 
 func (p *process) openStore(ctx context.Context) (*store.Store, error) {

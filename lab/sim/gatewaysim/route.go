@@ -18,7 +18,9 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// route is one bridge, and the company's accounts on it. Each has a home ledger of its own, so a repair of one needs none of the other.
+const mostRoutes = 2
+
+// route is one bridge, and the company's accounts on it.
 type route struct {
 	*world
 	protocol.Route
@@ -45,18 +47,27 @@ func (w *world) deploy(t *testing.T) {
 		r.Route = protocol.Route{Name: name, Home: "ashgrove", IsFirst: index == 0, Deployment: r.bridge.Deployment}
 		w.routes = append(w.routes, r)
 	}
-	time.Sleep(time.Until(time.Unix(int64(w.routes[0].bridge.Brindle.Tip().Time), 0)))
+	for _, r := range w.routes {
+		time.Sleep(time.Until(time.Unix(int64(r.bridge.Brindle.Tip().Time), 0)))
+	}
 	for _, r := range w.routes {
 		for side, l := range r.ledgers {
-			l.adopt()
-			go l.produce([...]time.Duration{w.ashgroveBlockTime, time.Second}[side])
+			if l == l.ends[0] {
+				l.adopt()
+				go l.produce([...]time.Duration{w.ashgroveBlockTime, time.Second}[side])
+			}
 		}
 		r.opening = r.treasuryHolds()
 	}
 }
 
 func (r *route) deploy(t *testing.T) {
-	r.bridge = audittest.NewApart(t, uint64(1+2*r.index), r.depths, evmtest.Addresses(append(customers, r.treasuryKey)...)...)
+	users, isBeside := evmtest.Addresses(append(customers, r.treasuryKey)...), r.sharesHome && r.index > 0
+	if isBeside {
+		r.bridge = r.routes[0].bridge.Beside(4, r.depths, users...)
+	} else {
+		r.bridge = audittest.NewApart(t, uint64(1+2*r.index), r.depths, users...)
+	}
 	if r.isLean {
 		r.bridge.Must(r.bridge.Brindle.Mine(evmtest.Tx{
 			From: r.treasuryKey.Address(), To: r.bridge.Deployment.Brindle.Token, Data: audittest.Dollar.PackTransfer(common.Address{0xee}, wide(audittest.Opening)),
@@ -70,9 +81,13 @@ func (r *route) deploy(t *testing.T) {
 			}
 		}}))
 		chain.Pass(int(r.depths[protocol.Lanes-1]))
-		r.ledgers[side] = &ledger{
-			w: r.world, route: r, Side: side, chain: chain, contract: r.bridge.End(side), blocks: map[common.Hash]*block{}, signed: map[common.Hash]*transaction{},
+		l := &ledger{route: r, Side: side, contract: r.bridge.End(side)}
+		if isBeside && side == protocol.Ashgrove {
+			l.network = r.routes[0].ledgers[side].network
+		} else {
+			l.network = &network{w: r.world, chain: chain, blocks: map[common.Hash]*block{}, signed: map[common.Hash]*transaction{}}
 		}
+		r.ledgers[side], l.ends = l, append(l.ends, l)
 	}
 }
 

@@ -12,9 +12,11 @@ type settings struct {
 	depths            [protocol.Lanes]uint32
 	ashgroveBlockTime time.Duration
 	routeCount        int
-	nodesEach         int     // of each ledger, for each process
-	farthest          float64 // seconds from a process to its nodes
-	databaseDistance  time.Duration
+	// sharesHome is false for two routes only where a ledger is to be repaired, since each would need its own repair.
+	sharesHome       bool
+	nodesEach        int     // of each ledger, for each process
+	farthest         float64 // seconds from a process to its nodes
+	databaseDistance time.Duration
 	// leastInterval is how long any loop of the gateway rests. Most of a run's time goes into its polling, so few runs have it at full speed.
 	leastInterval time.Duration
 	// lateStarts is the chance that a new process has a node that lags.
@@ -39,9 +41,10 @@ func (w *world) drawSettings() {
 		retention:         pick(w, time.Minute, 50*time.Hour, 50*time.Hour, 50*time.Hour),
 		isLean:            w.chance(0.3), hasSponsorKey: w.chance(0.5), hasHook: w.chance(0.7),
 	}
-	if w.routeCount = pick(w, 1, 1, 2); w.story.hasBrokenRoute {
+	if w.routeCount = pick(w, 1, 1, 1, 2, 2); w.story.hasBrokenRoute {
 		w.routeCount = 2
 	}
+	w.sharesHome = w.routeCount == 2 && !w.story.hasDeepReorg
 	w.drawAccounts()
 	w.replicas = make([]*process, pick(w, 1, 2, 2, 3))
 }

@@ -1,6 +1,7 @@
 package gatewaysim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -96,7 +97,9 @@ func (r *route) drawPayment() (*purpose, payments.Request) {
 	}
 	p := r.newPurpose(request.Direction, dollars)
 	request.Recipient, request.Amount = p.to, p.amount
-	if p.isShunned = p.digit == 1 && r.chance(0.15); p.isShunned {
+	if request.Direction == protocol.Payouts && r.goesOnward() {
+		request.Onward = r.sendOnward(p)
+	} else if p.isShunned = p.digit == 1 && r.chance(0.15); p.isShunned {
 		go r.shun(p)
 	}
 	return p, request
@@ -140,8 +143,8 @@ func (r *route) wantTwins() {
 // wantReferenceTwice gives a payment a ledger reference, and may ask for it again under another key.
 func (r *route) wantReferenceTwice() {
 	p, request := r.drawPayment()
-	p.isOnce, request.Speed, request.LedgerReference = true, "", fmt.Sprint(r.wisher.name, "/invoice ", len(r.keys))
-	request.Row, request.InstantOnly = r.chance(0.4), false
+	p.isOnce, request.Speed, request.LedgerReference = true, "", fmt.Sprint("invoice ", len(r.keys))
+	request.Row, request.InstantOnly = request.Onward == "" && r.chance(0.4), false
 	for range r.between(1, 2) {
 		k := r.drawFate(r.newKey(p, request))
 		time.AfterFunc(r.seconds(0, pick(r.world, 0.1, 30)), func() { r.pursue(k) })
@@ -167,6 +170,15 @@ func (r *route) sign(customer keys.Key, order client.Order, isShortLived bool) p
 	signed := client.Authorization{
 		Order: order, From: customer.Address(), ValidBefore: uint64(time.Now().Add(life).Unix()), Bridge: l.contract.End.Bridge, Batches: l.repairMark(),
 	}
+	if order.Fee != 0 || order.Onward != "" {
+		signed.Form = client.Full
+	}
+	if order.Onward != "" {
+		signed.LastChain = r.other().Brindle.ChainID
+	}
+	if order.Numbered.Series == transfer.WindowSeries && signed.Batches == (common.Hash{}) && r.chance(0.4) {
+		signed.Form = client.Packed
+	}
 	signature := must.Get(customer.Sign(signed.Digest(r.bridge.Deployment)))
 	signature[64] += 27
 	signed.Signature = signature[:]
@@ -184,6 +196,12 @@ func (r *route) drawOrder(customer int, direction protocol.Direction, isInWindow
 	p := r.newPurpose(direction, r.between(1, 40))
 	p.isOnce = true
 	order := client.Order{Direction: direction, To: p.to, Amount: p.amount}
+	if r.chance(0.4) {
+		order.Fee, order.FeeTo = protocol.Amount(r.between(1, 99))*protocol.Unit/100, r.treasuryKey.Address()
+	}
+	if direction == protocol.Payouts && r.goesOnward() {
+		order.Onward = r.sendOnward(p)
+	}
 	switch {
 	case isInWindow:
 		r.lastNumbers[customer]++
@@ -215,8 +233,8 @@ func (r *route) wantUnfundedOrder(p *purpose, order client.Order) {
 	pauper, l := evmtest.Key("pauper", len(r.keys)), r.ledgers[order.Direction.Source()]
 	go r.pursue(r.drawFate(r.newOrder(pauper, p, order, true)))
 	time.AfterFunc(r.seconds(0, 60), func() {
-		l.submit(pauper.Address(), l.contract.End.Token, audittest.Dollar.PackApprove(l.contract.End.Bridge, wide(p.amount)))
-		l.submit(customers[0].Address(), l.contract.End.Token, audittest.Dollar.PackTransfer(pauper.Address(), wide(p.amount)))
+		l.submit(pauper.Address(), l.contract.End.Token, audittest.Dollar.PackApprove(l.contract.End.Bridge, wide(p.amount+order.Fee)))
+		l.submit(customers[0].Address(), l.contract.End.Token, audittest.Dollar.PackTransfer(pauper.Address(), wide(p.amount+order.Fee)))
 	})
 }
 
@@ -259,18 +277,30 @@ func (r *route) submitByStranger(k *key) {
 	if order == nil || k.id == "" {
 		return
 	}
-	signed := bindings.Authorization{Owner: order.From, ValidBefore: new(big.Int).SetUint64(order.ValidBefore), Batches: order.Batches, Signature: order.Signature}
-	data := bridge.Endpoint.PackDepositFor(bindings.IVaultDeposit{Recipient: order.To, Amount: wide(order.Amount), Ref: order.Ref()}, signed, nil)
-	if order.Direction == protocol.Payouts {
-		chainID := new(big.Int).SetUint64(r.bridge.Deployment.Ashgrove.ChainID)
-		data = bridge.Minter.PackBurnFor(bindings.IMinterBurn{Amount: wide(order.Amount), ChainId: chainID, Recipient: order.To, Ref: order.Ref()}, signed)
-	}
 	r.logf("a stranger submits the order of %s", k.name)
 	r.reached("order submitted by a stranger")
 	for _, other := range r.keys {
 		other.mayLeaveWindow = other.mayLeaveWindow || k.pushesOut(other)
 	}
-	r.ledgers[order.Direction.Source()].submit(stranger, order.Bridge, data)
+	r.ledgers[order.Direction.Source()].submit(stranger, order.Bridge, r.callFor(order))
+}
+
+func (r *route) callFor(o *client.Authorization) []byte {
+	signed := bindings.Authorization{Owner: o.From, ValidBefore: new(big.Int).SetUint64(o.ValidBefore), Batches: o.Batches, Signature: o.Signature}
+	chainID := new(big.Int).SetUint64(cmp.Or(o.LastChain, r.Ashgrove.ChainID))
+	switch isDeposit := o.Direction == protocol.Deposits; {
+	case isDeposit && o.Form == client.Plain:
+		return bridge.Endpoint.PackDepositFor(bindings.IVaultDeposit{Recipient: o.To, Amount: wide(o.Amount), Ref: o.Ref()}, signed, nil)
+	case isDeposit:
+		return bridge.Endpoint.PackDepositOrder(bindings.IDepositOrdersDepositOrder{
+			Recipient: o.To, Amount: wide(o.Amount), Ref: o.Ref(), Fee: wide(o.Fee), FeeRecipient: o.FeeTo, Offer: bridge.PackOffer(protocol.Offer{}),
+		}, signed, nil)
+	case o.Form == client.Plain:
+		return bridge.Minter.PackBurnFor(bindings.IMinterBurn{Amount: wide(o.Amount), ChainId: chainID, Recipient: o.To, Ref: o.Ref()}, signed)
+	}
+	return bridge.Minter.PackBurnOrder(bindings.IBurnOrdersBurnOrder{
+		ChainId: chainID, Recipient: o.To, Amount: wide(o.Amount), Fee: wide(o.Fee), FeeRecipient: o.FeeTo, Ref: o.Ref(),
+	}, signed)
 }
 
 // pushesOut reports whether paying this order ends another's number.

@@ -52,9 +52,7 @@ func (w *World) AddRoute() {
 	second := evmtest.Deployment(deployer, 1, SecondChain)
 	second.Ashgrove.Token = w.Deployment.Ashgrove.Token
 	w.Must(w.Ashgrove.Deploy(second.Leg(protocol.Deposits), deployer, Admin, Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})))
-	call := evmtest.Tx{From: Admin, To: w.Deployment.Ashgrove.Forwarder, Data: bridge.Forwarder.PackSetRoutes([]bindings.IForwarderRoute{bridge.RouteTo(second)})}
-	w.Must(w.Govern(protocol.Payouts, bridge.Governance.PackSchedule(call.To, call.Data)))
-	w.Do(protocol.Ashgrove, call)
+	w.connect(second)
 }
 
 // SendFast makes a fast deposit of some payments in lane 0. Its references are a series of its own.
