@@ -3,6 +3,8 @@ package gatewaysim
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
@@ -212,6 +215,26 @@ func (n *node) Receipt(ctx context.Context, hash common.Hash) (ethrpc.Receipt, e
 		}
 		return ethrpc.Receipt{Block: b.Number, BlockHash: b.Hash, Succeeded: r.Err == nil, GasUsed: r.GasUsed}, nil
 	})
+}
+
+// AskRaw answers only for a receipt with its logs.
+func (n *node) AskRaw(ctx context.Context, into any, method string, args ...any) error {
+	if method != "eth_getTransactionReceipt" {
+		return fmt.Errorf("%s: %w", method, errors.ErrUnsupported)
+	}
+	reply, err := ask(ctx, n, func(blocks []*block) ([]byte, error) {
+		b, r := find(blocks, args[0].(common.Hash))
+		if r == nil {
+			return nil, ethrpc.ErrNotFound
+		}
+		logs := slices.DeleteFunc(append([]types.Log{}, b.Logs...), func(log types.Log) bool { return log.TxHash != r.Hash })
+		status := map[bool]string{true: "0x1", false: "0x0"}[r.Err == nil]
+		return json.Marshal(map[string]any{"blockNumber": hexutil.Uint64(b.Number), "blockHash": b.Hash, "status": status, "logs": logs})
+	})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply, into)
 }
 
 func find(blocks []*block, tx common.Hash) (*block, *receipt) {

@@ -133,9 +133,10 @@ func (p *process) quorum(r *route, side protocol.Side) *ethrpc.Quorum {
 }
 
 func (p *process) openClient(r *route) *sending.Client {
-	config := client.Config{Deployment: r.Deployment, Routes: map[string]client.NodeConfig{}}
+	config := client.Config{Deployment: r.Deployment}
 	if r.sharesHome {
-		config.Network, config.Routes[r.other().Name] = protocol.Network{r.routes[0].Route, r.routes[1].Route}, client.NodeConfig{URLs: []string{"http://simulated"}}
+		config.Network, config.Brindle.URLs = protocol.Network{r.routes[0].Route, r.routes[1].Route}, []string{"simulated"}
+		config.Routes = map[string]client.NodeConfig{r.other().Name: config.Brindle}
 	}
 	return must.Get(sending.Over(reading.OpenWith(config, func(chainID uint64, _ ...string) *ethrpc.Quorum {
 		switch chainID {

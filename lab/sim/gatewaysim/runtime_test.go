@@ -49,6 +49,12 @@ var slowLoops = []edit{
 	{loops, "if duration <= 0 {", "if least, is := ctx.Value(time.Duration(0)).(time.Duration); is && duration >= time.Second/10 { duration = max(duration, least) } else if duration <= 0 {"},
 }
 
+// rawRequests passes a request for a method by its name to node.AskRaw. The product makes those only of nodes that it has dialled.
+var rawRequests = edit{
+	"internal/chain/ethrpc/quorum_read.go", `return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)`,
+	"err := node.Client.(interface{ AskRaw(context.Context, any, string, ...any) error }).AskRaw(ctx, &none, method, args...); return none, err",
+}
+
 const loops = "internal/plumbing/service/loop.go"
 
 // build compiles this package's tests on a runtime with those edits, and with any of the product. It changes no file: the edits
@@ -57,7 +63,7 @@ func build(t *testing.T, ofProduct ...edit) player {
 	folder := t.TempDir()
 	goroot := strings.TrimSpace(string(must.Get(exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output())))
 	sources := edited(t, filepath.Join(goroot, "src"), slices.Concat(serial, repeatable, ordered))
-	maps.Copy(sources, edited(t, productRoot, slices.Concat(ofProduct, slowLoops)))
+	maps.Copy(sources, edited(t, productRoot, slices.Concat(ofProduct, slowLoops, []edit{rawRequests})))
 	for path, source := range maps.Clone(sources) {
 		if strings.Contains(source, "isPlanted(") {
 			sources[filepath.Join(filepath.Dir(path), "planted.go")] = "package " + filepath.Base(filepath.Dir(path)) + plantedSwitch
