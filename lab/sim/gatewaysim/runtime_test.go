@@ -52,7 +52,7 @@ var slowLoops = []edit{
 // rawRequests passes a request for a method by its name to node.AskRaw. The product makes those only of nodes that it has dialled.
 var rawRequests = edit{
 	"internal/chain/ethrpc/quorum_read.go", `return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)`,
-	"err := node.Client.(interface{ AskRaw(context.Context, any, string, ...any) error }).AskRaw(ctx, &none, method, args...); return none, err",
+	"err := node.Client.(interface{ AskRaw(context.Context, any, string, ...any) error }).AskRaw(ctx, &none, method, args...); _, _ = fmt.Sprint, errors.New; return none, err",
 }
 
 const loops = "internal/plumbing/service/loop.go"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -143,7 +144,7 @@ func (r *route) wantTwins() {
 // wantReferenceTwice gives a payment a ledger reference, and may ask for it again under another key.
 func (r *route) wantReferenceTwice() {
 	p, request := r.drawPayment()
-	p.isOnce, request.Speed, request.LedgerReference = true, "", fmt.Sprint("invoice ", len(r.keys))
+	p.isOnce, request.Speed, request.LedgerReference = true, "", strings.TrimPrefix(fmt.Sprint(r.wisher.name, "/invoice ", len(r.keys)), "/")
 	request.Row, request.InstantOnly = request.Onward == "" && r.chance(0.4), false
 	for range r.between(1, 2) {
 		k := r.drawFate(r.newKey(p, request))
