@@ -29,5 +29,7 @@ A bound alone was the first idea for orders too. It misses a reorg that comes be
 
 `TestAnOrderThatFailedBeforeALoss…` and `TestAPaymentThatFailedBeforeALoss…` fail without the fix. `TestOnlyAReorgPastTheUpgrade…` in `store` has the upgrade's bound.
 
-**What an upgrade cannot mend.** Suppose that such a reorg revives a failed payment of the treasury while 47ddc915 still runs. That release's answer is then wrong before the upgrade, and its database has neither the block nor any sign of the reorg.
-Every hash in it can still be on the ledger, so to this release it looks like any other database. The runbook says to look those payments up. An order whose reference was used before the nodes' oldest logs counts as unpaid.
+**A reorg from before the upgrade** can have revived a failed payment of the treasury while 47ddc915 still ran. This was first called impossible to find, and a second reading showed that the old batch still has the payment's reference and tag.
+So when the check reads that a batch gave back a payment which has since been given up, and no block is on record, it asks the ledger whether that reference was paid under that tag.
+
+**What an upgrade cannot mend.** If that batch has been pruned, or is over 100,000 commits old, the check has nothing to ask by. The runbook says to look those payments up. An order whose reference was used before the nodes' oldest logs counts as unpaid.

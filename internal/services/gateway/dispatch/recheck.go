@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
@@ -42,7 +45,7 @@ func Recheck(ctx context.Context, nodes *sending.Client, tracker *following.Trac
 		page, err = db.EndsAfter(ctx, checked.Event)
 		for i := 0; i < len(page) && err == nil; i++ {
 			if err = recheckEnds(ctx, tracker, &branches, db, page[i]); err == nil {
-				err = recheckBlockless(ctx, nodes, &branches, db, page[i])
+				err = cmp.Or(recheckBlockless(ctx, nodes, &branches, db, page[i]), recheckLeft(ctx, nodes, tracker, db, page[i].Left))
 			}
 			if err == nil {
 				checked.Event = page[i].Event
@@ -196,6 +199,33 @@ func recheckBlockless(ctx context.Context, nodes *sending.Client, branches *foll
 		return nil
 	}
 	return db.Record(ctx, store.NoBatch, store.Reports(revived, payment.Doubted{Why: payment.Revived}))
+}
+
+// recheckLeft asks whether a batch has paid after all what it gave back. Another payment can have had a member's reference since, but not its tag.
+func recheckLeft(ctx context.Context, nodes *sending.Client, tracker *following.Tracker, db *store.Store, left store.Batch) error {
+	if len(left.Members) == 0 {
+		return nil
+	}
+	shown, err := Look(ctx, tracker, left)
+	if err != nil {
+		return err
+	}
+	var paid []store.Member
+	for i := range shown {
+		if shown[i].Status == payments.Sending {
+			continue
+		}
+		tx, err := nodes.Ledgers[left.Queue.Source()].Nodes.Transaction(ctx, shown[i].Source.Hash)
+		if errors.Is(err, ethrpc.ErrNotFound) || err == nil && bytes.Contains(tx.Data(), left.Members[i].Tag[:]) {
+			paid = append(paid, left.Members[i])
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(paid) == 0 {
+		return nil
+	}
+	return db.DoubtLeft(ctx, left.Number, paid)
 }
 
 // Look returns what the ledgers now show of each of a batch's members. One that is in no block is Sending.

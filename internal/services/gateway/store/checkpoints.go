@@ -125,6 +125,8 @@ type Ends struct {
 	Orders []Payment
 	// Revived has the treasury's payments of that kind, if a reorg has reached back that far.
 	Revived []int64
+	// Left is their batch, with only those of the treasury's payments that it gave back with no Return on record, and that were then given up.
+	Left Batch
 }
 
 // AreGivenUp reports whether they are payments that failed or were cancelled. The AsOf of each is a block that was final then.
@@ -148,6 +150,8 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 			var seqs []int64
 			for i := range changes {
 				switch c := &changes[i]; {
+				case c.Status == payments.Queued && one.Batch != NoBatch:
+					seqs = append(seqs, c.seq)
 				case !c.Status.Ended() || c.Reason.Code == payment.InDoubt || c.Reason.Code == payment.Settled:
 				case c.Source != (payments.Tx{}) || payment.IsGivenUp(c.Status) && c.AsOf.Ashgrove+c.AsOf.Brindle > 0:
 					one.BySeq[c.seq] = c.Progress
@@ -162,7 +166,11 @@ func (s *Store) EndsAfter(ctx context.Context, event int64) ([]Ends, error) {
 			err = t.loadSlots(slices.Concat(blockless...)...)
 		}
 		for i := 0; i < len(all) && err == nil; i++ {
-			err = t.addBlockless(&all[i], blockless[i])
+			if all[i].AreGivenUp() {
+				err = t.addBlockless(&all[i], blockless[i])
+			} else {
+				all[i].Left, err = t.leftUnrecorded(all[i].Batch, blockless[i])
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/transfer"
 )
 
@@ -59,4 +61,32 @@ func (t *session) returns(seqs []int64) (map[int64][]Return, error) {
 		bySeq[seq] = append(bySeq[seq], one)
 		return err
 	}, "SELECT seq, batch, body FROM gateway_returns WHERE seq = ANY($1) ORDER BY seq, batch DESC", seqs)
+}
+
+// leftUnrecorded returns a batch with those of some payments that it gave back with no Return, and that have been given up since. Their slots are loaded.
+func (t *session) leftUnrecorded(number int64, seqs []int64) (Batch, error) {
+	seqs = slices.DeleteFunc(seqs, func(seq int64) bool { return !t.slot(seq).stage.isUnpaid() || t.slot(seq).queue.IsSponsored() })
+	returns, err := t.returns(seqs)
+	seqs = slices.DeleteFunc(seqs, func(seq int64) bool {
+		return slices.ContainsFunc(returns[seq], func(r Return) bool { return r.Batch == number })
+	})
+	if err != nil || len(seqs) == 0 {
+		return Batch{}, err
+	}
+	b, err := t.batch(number)
+	if errors.Is(err, ErrNoBatch) { // It has been pruned.
+		return Batch{}, nil
+	}
+	b.Members = slices.DeleteFunc(b.Members, func(m Member) bool { return !slices.Contains(seqs, m.Seq) })
+	return b, err
+}
+
+// DoubtLeft is for some members of an Ends.Left that the ledger has paid. It gives each the Return by which the list of doubts finds that.
+func (s *Store) DoubtLeft(ctx context.Context, number int64, paid []Member) error {
+	return s.write(ctx, func(t *session) error {
+		t.insert("gateway_returns", mapped(paid, func(m Member) row {
+			return row{[]int64{m.Seq, number}, encodeRow(returnFormat, &Return{Ref: m.Ref})}
+		}), "ON CONFLICT DO NOTHING")
+		return t.update(NoBatch, Reports(mapped(paid, func(m Member) int64 { return m.Seq }), payment.Doubted{Why: payment.Revived}), nil)
+	})
 }

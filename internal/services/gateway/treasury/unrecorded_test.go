@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/payment"
@@ -91,4 +92,31 @@ func TestAPaymentThatFailedBeforeALossIsListedIfADeepReorgPaysIt(t *testing.T) {
 			t.Errorf("the list says that it is %s", said)
 		}
 	})
+}
+
+// The database is as 47ddc915 left one: a batch has given a payment back, with no block on record. Another gateway stands for that batch's second run.
+func TestAPaymentThatAnEarlierReleaseGaveBackAndCancelledIsListedIfItWasPaid(t *testing.T) {
+	for paidAs, doubts := range map[string]int{"urgent": 1, "another key": 0} {
+		t.Run(paidAs, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder, urgent, paid := t.TempDir(), some("urgent", 1, store.Deposits, shop, dollar), some(paidAs, 1, store.Deposits, shop, dollar)
+				urgent[0].Request.LedgerReference, paid[0].Request.LedgerReference = "invoice", "invoice"
+				db, id := l.OpenStore(t, folder), store.IDOf(urgent[0].Key)
+				must.Get(db.Accept(t.Context(), urgent))
+				term := must.Get(db.Lease(t.Context(), "old", time.Second))
+				member := store.Member{Seq: 1, Tag: id.Tag(), Sender: own, Recipient: shop, Amount: dollar, Ref: client.Text("invoice").Ref()}
+				must.Get(term.Seal(t.Context(), []store.Batch{{Link: reading.NewLink(reading.LinkHash{}), Members: []store.Member{member}}}, nil))
+				must.NoError(t, term.Carried(t.Context(), 1, []int64{1}))
+				must.Get(db.Cancel(t.Context(), id))
+				db.Close()
+				other := l.StartPayer(t, t.TempDir(), dollar)
+				other.Accept(paid...)
+				other.Await(payments.Succeeded, "", paid...)
+				other.Kill()
+				if listed := l.StartPayer(t, folder, dollar).Doubts(); len(listed) != doubts || doubts > 0 && listed[0].Shown.Status != payments.Succeeded {
+					t.Errorf("the list has %+v", listed)
+				}
+			})
+		})
+	}
 }
