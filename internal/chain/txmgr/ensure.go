@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -32,12 +33,16 @@ func Ensure(ctx context.Context, account *Account, job Job) (Result, error) {
 	if err := account.jobs.Acquire(ctx, 1); err != nil {
 		return Result{Sent: job.Earlier}, err
 	}
-	defer account.jobs.Release(1)
+	makeRoom := sync.OnceFunc(func() { account.jobs.Release(1) })
+	defer makeRoom()
 	r := &run{Job: job, account: account, result: Result{Sent: slices.Clone(job.Earlier)}}
 	defer func() { account.release(r.slot) }()
 
 	for after, falseStarts := time.Now(), 0; ; after = time.Now().Add(-pollEvery) {
 		finished, err := r.poll(ctx, after)
+		if r.shownAt != nil { // A job that waits to be final takes no room in the mempool.
+			makeRoom()
+		}
 		switch {
 		case finished:
 			return r.result, nil

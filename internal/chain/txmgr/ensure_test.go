@@ -405,3 +405,18 @@ func TestProgramsThatShareAKeyDoNotBidEachOtherUpWhileTheLedgerHalts(t *testing.
 		}
 	})
 }
+
+func TestCallsThatWaitToBeFinalHoldUpNoOthers(t *testing.T) {
+	onPool(t, func(t *testing.T, p *pool) {
+		const count = 1_100
+		account := p.account()
+		for i := range count {
+			job := p.job(fmt.Sprint(i))
+			job.Final = func(context.Context, ethrpc.Header, uint64) (bool, error) { return false, nil }
+			ensure(t, account, job)
+		}
+		if p.mine(3); len(p.mined()) != count {
+			t.Errorf("%d of %d calls are in blocks", len(p.mined()), count)
+		}
+	})
+}
