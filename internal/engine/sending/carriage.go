@@ -47,18 +47,20 @@ type retries struct {
 func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, since uint64, reports Reports) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	c := &carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers), since: since, precursors: s.precursors(offers)}
 	for _, o := range offers {
 		o.order.isAdmitted = true
 		o.isPending.Store(true)
 		s.carried[o.order.From] = append(s.carried[o.order.From], o)
 	}
-	go (&carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers), since: since}).run(ctx)
+	go c.run(ctx)
 }
 
 func (s *Sponsor) forget(o *Offer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from := o.order.From
+	o.isPending.Store(false)
 	if s.carried[from] = slices.DeleteFunc(s.carried[from], func(other *Offer) bool { return other == o }); len(s.carried[from]) == 0 {
 		delete(s.carried, from)
 	}
@@ -69,6 +71,10 @@ type carriage struct {
 	*Sponsor
 	Reports
 	offers []*Offer // whose ends are not final
+	// precursors are the orders of earlier batches that its own must not overtake.
+	precursors []*Offer
+	// signed has the orders of its last transaction.
+	signed []*submitted
 	since  uint64
 	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
 	// isSending means that the last look led to a transaction.
@@ -88,6 +94,9 @@ func (s *Sponsor) IsStalled() bool {
 }
 
 func (c *carriage) noteTrouble(err error) {
+	if errors.Is(err, errAwaitsEarlier) { // That batch reports its own.
+		return
+	}
 	if c.Trouble(err); c.isSending {
 		c.unsent.LoadOrStore(c, time.Now())
 	}
@@ -95,19 +104,27 @@ func (c *carriage) noteTrouble(err error) {
 
 func (c *carriage) run(ctx context.Context) {
 	defer c.unsent.Delete(c)
-	for {
+	for c.letPrecursorsGo(ctx); ; {
 		_, _, err := c.client.ensure(ctx, c.client.Source(c.direction), c.payer, idempotentCall{
 			done: func(at *reading.View) (bool, error) { return c.look(ctx, at) },
 			next: func(at *reading.View) (step, error) {
 				defer c.reportRefusals()
-				next, err := c.submissionOf(c.offers).next(ctx, at)
-				c.isSending = err == nil
+				all := c.submissionOf(c.offers)
+				if err := c.awaitTurn(ctx, at, all.open()); err != nil {
+					return step{}, err
+				}
+				next, err := all.next(ctx, at)
+				c.isSending, c.signed = err == nil, fittingBlock(at, all.open())
 				return next, err
 			},
 			final:   func(*reading.View) (bool, error) { return !slices.ContainsFunc(c.offers, (*Offer).isUsed), nil },
 			trouble: c.noteTrouble,
-			taken:   func() { c.unsent.Delete(c) },
+			taken: func() {
+				c.unsent.Delete(c)
+				c.markInPool(c.signed)
+			},
 		})
+		c.markInPool(nil)
 		if ctx.Err() != nil {
 			return
 		} else if len(c.offers) == 0 {
@@ -116,6 +133,16 @@ func (c *carriage) run(ctx context.Context) {
 		}
 		if !service.Sleep(ctx, c.endRound(err)) {
 			return
+		}
+	}
+}
+
+// markInPool takes in which orders the carriage's pending transaction has. They are in the order of its offers.
+func (c *carriage) markInPool(orders []*submitted) {
+	for _, o := range c.offers {
+		isAmong := len(orders) > 0 && orders[0] == &o.order
+		if o.isInPool.Store(isAmong); isAmong {
+			orders = orders[1:]
 		}
 	}
 }

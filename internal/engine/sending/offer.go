@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,12 +52,15 @@ type Offer struct {
 	Final transfer.AsOf
 	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of commit 530cbd75 do.
 	MayBeStale bool
+	// IsAhead means that Err only asks it to wait until an earlier number of its sender has been sent or passed.
+	IsAhead bool
 	// IsOwn means that MadeBy has found that the sponsor's key sent the transaction which paid the order.
 	IsOwn bool
 
 	order        submitted
 	isProved     bool
-	lowest       uint64      // the lowest number that had to stay in its window, when it was last judged
+	turn         *turn       // its sender's, while it is judged
+	isInPool     atomic.Bool // A node has taken a transaction with it.
 	isPending    atomic.Bool // It is expected to take its amount in a coming block.
 	isPassedOver atomic.Bool // The ledger refuses it.
 	retries
@@ -156,18 +158,11 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		}
 		room.take(part)
 		var batch []*Offer
-		run := map[common.Address]uint64{} // how many of a sender's next numbers the batch has used so far
 		for _, o := range part.open() {
-			own, next := reading.OwnRef{Owner: o.From, Hash: o.Ref()}, offerOf[o].lowest+run[o.From]
-			switch {
-			case isBatched[own] || s.isCarried(o.Authorization):
+			if own := (reading.OwnRef{Owner: o.From, Hash: o.Ref()}); isBatched[own] || s.isCarried(o.Authorization) {
 				o.refusal = fmt.Errorf("%w: another order with its reference is being sent", ErrOutOfTurn)
-			case o.isBeyond && o.Numbered.Number >= next+reading.WindowSize:
-				o.refusal = outOfTurn(o.Numbered.Number, next, next-1)
-			default:
-				if o.isTried, isBatched[own], batch = true, true, append(batch, offerOf[o]); o.Numbered.Number == next {
-					run[o.From]++
-				}
+			} else if o.refusal = offerOf[o].takeTurn(); o.refusal == nil {
+				o.isTried, isBatched[own], batch = true, true, append(batch, offerOf[o])
 			}
 		}
 		if len(batch) > 0 {
@@ -182,6 +177,10 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		} else if err != nil {
 			o.Err, o.Wait = err, reading.RecheckEvery
 		}
+		if o.IsAhead { // A long run must come due faster than its sender adds to it.
+			o.Wait += time.Duration(min((o.order.Numbered.Number-o.turn.next)/reading.WindowSize, 300)) * reading.RecheckEvery / 10
+		}
+		o.turn = nil
 	}
 	return batches, at.Head.Number, nil
 }
@@ -203,80 +202,6 @@ func (a Authorization) isPaidBy(p *reading.Payment) bool {
 	return p.Is(a.To, a.Amount, false) && p.LastChain == a.LastChain
 }
 
-// keepInTurn returns the offers whose numbers their windows would take, and that would make no other order expire.
-// Using a number makes those expire that are 64 or more below it.
-func (s *Sponsor) keepInTurn(ctx context.Context, at *reading.View, offers []*Offer, promised Promised) ([]*Offer, error) {
-	highest := map[common.Address]uint64{}
-	for _, o := range offers {
-		if number, isInWindow := o.order.windowNumber(); isInWindow && number >= reading.WindowSize {
-			highest[o.order.From] = max(highest[o.order.From], number)
-		}
-	}
-	windows, err := at.WindowsOf(ctx, slices.Collect(maps.Keys(highest)))
-	if err != nil {
-		return nil, err
-	}
-	var atRisk []WindowNumber
-	lowest := map[common.Address]uint64{} // that must stay in the window
-	for owner, window := range windows {
-		top := uint64(window.Highest)
-		lowest[owner] = s.lowestCarried(owner, top+1)
-		for back := range min(reading.WindowSize, top+1) {
-			if window.Used>>back&1 == 0 && top-back+reading.WindowSize <= highest[owner] {
-				atRisk = append(atRisk, WindowNumber{owner, top - back})
-			}
-		}
-	}
-	kept, err := s.keptPlaces(ctx, at, atRisk, promised)
-	if err != nil {
-		return nil, err
-	}
-	for _, o := range kept {
-		lowest[o.order.From] = min(lowest[o.order.From], o.order.Numbered.Number)
-	}
-	return slices.DeleteFunc(offers, func(o *Offer) bool {
-		number, isInWindow := o.order.windowNumber()
-		first, top := lowest[o.order.From], uint64(windows[o.order.From].Highest)
-		isOutside := isInWindow && number >= first+reading.WindowSize
-		// SECURITY: without a named submitter, a stranger could send the later orders first, and so make the others expire.
-		o.lowest, o.order.isBeyond = first, isOutside && first == top+1 && o.order.Form == Packed && o.order.Submitter == s.payer.Address()
-		if isOutside && !o.order.isBeyond {
-			const longestWait = 30
-			o.Err = outOfTurn(number, first, top)
-			o.Wait = time.Duration(min((number-first)/reading.WindowSize, longestWait)) * reading.RecheckEvery
-		}
-		return o.Err != nil
-	}), nil
-}
-
-// keptPlaces returns the orders that have some numbers, and that must stay in their windows.
-//
-// SECURITY: an earlier refusal may have lost its cause, and passing an order ends it for good. So only a refusal at this block counts.
-func (s *Sponsor) keptPlaces(ctx context.Context, at *reading.View, numbers []WindowNumber, promised Promised) ([]*Offer, error) {
-	if len(numbers) == 0 {
-		return nil, nil
-	}
-	holders, err := promised(ctx, numbers)
-	if err != nil {
-		return nil, err
-	}
-	state, err := at.State(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tried := s.submissionOf(slices.DeleteFunc(slices.Clone(holders), func(o *Offer) bool { return !o.MayGiveWay }))
-	sortByTurn(tried.orders)
-	if err := tried.admit(ctx, at, state); err != nil {
-		return nil, err
-	}
-	for _, orders := range s.client.pack(tried.open()) {
-		if _, err := tried.tryPart(ctx, at, state, orders); err != nil {
-			return nil, err
-		}
-	}
-	return slices.DeleteFunc(holders, func(o *Offer) bool { return errors.Is(o.order.refusal, reading.ErrRefused) }), nil
-}
-
 // tryPart returns the submission of one transaction's admitted orders, and refuses those of them that would fail.
 func (s *submission) tryPart(ctx context.Context, at *reading.View, state reading.LedgerState, orders []*submitted) (*submission, error) {
 	part := &submission{client: s.client, payer: s.payer, orders: orders, found: s.found}
@@ -284,28 +209,6 @@ func (s *submission) tryPart(ctx context.Context, at *reading.View, state readin
 		return part, nil
 	}
 	return part, part.refuseFailing(ctx, at, state)
-}
-
-// outOfTurn says why a number must wait, given the lowest that has to stay in its window, and the highest that is used.
-func outOfTurn(number, lowest, highest uint64) error {
-	if lowest <= highest {
-		return fmt.Errorf("%w: its number, %d, does not fit one window of %d with its sender's earlier order %d", ErrOutOfTurn, number, reading.WindowSize, lowest)
-	}
-	return fmt.Errorf("%w: its number, %d, is beyond its sender's window, which moves on when the sender uses or cancels a number from %d to %d",
-		ErrOutOfTurn, number, highest+1, highest+reading.WindowSize)
-}
-
-// lowestCarried returns the lowest number of a window that a reorg could leave unpaid, or limit if that is lower.
-// It leaves the orders that the ledger has passed over to keptPlaces.
-func (s *Sponsor) lowestCarried(owner common.Address, limit uint64) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, o := range s.carried[owner] {
-		if number, isInWindow := o.order.windowNumber(); isInWindow && !o.isPassedOver.Load() {
-			limit = min(limit, number)
-		}
-	}
-	return limit
 }
 
 // isCarried reports whether a batch has an order with the same sender and reference.

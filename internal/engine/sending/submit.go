@@ -75,7 +75,7 @@ type submitted struct {
 	found      reading.Claim // at the last look that succeeded
 	standing   *standing     // if it has been read at the block of its admission
 	isAdmitted bool
-	isBeyond   bool            // Its number is beyond its window, until the orders before it in its transaction have moved that.
+	isBeyond   bool            // Its number is beyond its window, until its sender's earlier orders have moved that.
 	hasRoom    bool            // A capRoom has counted it.
 	spare      protocol.Amount // what its sender had left after it, when it was admitted
 	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.

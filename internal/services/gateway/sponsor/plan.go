@@ -19,6 +19,9 @@ import (
 // longestDeferral bounds the time between two looks at an order that is refused or withheld, which grows with the order's age.
 const longestDeferral = time.Minute
 
+// A busy sender's orders keep their places in the queue while a gap in its numbers passes. Deferred, they would hold up its next ones in turn.
+const aheadFor, mostAhead = 5 * time.Second, client.MaxBatch
+
 var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
 
 var forLostOrder = payments.Reason{
@@ -53,9 +56,12 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Paymen
 	var paid, unpaid []store.Payment
 	var ends []store.Verdict
 	var paidOffers []*sending.Offer
+	ahead := 0
 	for i, o := range offers {
 		if o.Err != nil && o.Wait == 0 {
 			unpaid, ends = append(unpaid, queued[i]), append(ends, verdictOn(&queued[i], o))
+		} else if o.IsAhead && time.Since(queued[i].Created) < aheadFor && ahead < mostAhead {
+			ahead++
 		} else if o.Err != nil {
 			plan.Verdicts = append(plan.Verdicts, verdictOn(&queued[i], o))
 		} else if o.IsPaid() {
