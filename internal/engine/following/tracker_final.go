@@ -24,12 +24,12 @@ func (t *Tracker) Final() (blocks [len(protocol.Sides)]uint64) {
 // RepairedAt returns the block of a ledger's last repair, or 0, at the last Advance.
 func (t *Tracker) RepairedAt(side protocol.Side) uint64 { return t.ledgers()[side].state.RepairedAt }
 
-// MaxGas returns the gas limit of a ledger's newest block, or 0 at first.
-func (t *Tracker) MaxGas(side protocol.Side) uint64 {
+// Head returns a ledger's newest block, which is zero at first.
+func (t *Tracker) Head(side protocol.Side) (none ethrpc.Header) {
 	if heads := t.ledgers()[side].heads; len(heads) > 0 {
-		return heads[len(heads)-1].MaxGas
+		return heads[len(heads)-1]
 	}
-	return 0
+	return none
 }
 
 // AwaitsFinalRepair reports whether a ledger's last repair was not yet final in every lane, at the last Advance.

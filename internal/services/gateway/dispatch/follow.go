@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// reviewEvery spaces out the visits that may find nothing new, which a takeover, a pause or a paid debt calls for in every open batch.
+	// reviewEvery spaces out the visits that may find nothing new, which a pause or a paid debt calls for in every open batch.
 	reviewEvery = 100 * time.Millisecond
 	// retryAfter is how long a batch is left alone after a visit has failed.
 	retryAfter = time.Second
@@ -146,6 +146,8 @@ func (f *follower) run(ctx context.Context) {
 				f.begin(ctx, b, toFollowOnward, again)
 			case urgency == following.Moved && b.failure == nil: // Batches that keep failing must not crowd out the others.
 				f.begin(ctx, b, toCatchUp, again)
+			case urgency != following.Unchanged && b.visitedAt.IsZero(): // It is inherited, and its news may be overdue.
+				f.begin(ctx, b, toReview, again)
 			case urgency != following.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
 				doubtful = b
 			case urgency == following.Unchanged && !b.isVisited && !b.isStale && !b.hasUnwatched:

@@ -158,8 +158,7 @@ func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
 	}
 }
 
-// take has batches that are on disk sent and followed. Only those that are expected in a block are urgent. Visiting at once all
-// that an earlier leader left would take the nodes and the database away from sealing.
+// take has batches that are on disk sent and followed. Only those that are expected in a block are urgent.
 func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {
 	for _, batch := range batches {
 		b := &followed{number: batch.Number, size: len(batch.Members), takenAt: time.Now(), findings: findings{isInFlight: isInFlight(batch)}}

@@ -37,7 +37,7 @@ func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	for _, queue := range carrier.Queues() {
 		allowed, alone := approvals{}, l.watchSuspects(ctx, queue)
 		fresh, deferred := l.newSealer(queue, allowed, alone), l.newSealer(queue, allowed, alone)
-		deferred.fresh, sealers = fresh, append(sealers, fresh, deferred)
+		deferred.fresh, deferred.ration, sealers = fresh, fresh.ration, append(sealers, fresh, deferred)
 	}
 	again := service.NewWake()
 	service.Loop(ctx, l.options.Log.With("task", "seal"), again, pollEvery, func(ctx context.Context) (failures error) {
@@ -62,6 +62,7 @@ type sealer struct {
 	queue    store.Queue
 	screen   screen
 	suspects *suspects
+	ration   *ration
 	fresh    *sealer // the queue's other one, if this one has its deferred payments
 
 	heldSince time.Time      // when the first queued payment was seen, by this replica's clock
@@ -78,7 +79,7 @@ type sealer struct {
 func (l *leader) newSealer(queue store.Queue, allowed approvals, alone *suspects) *sealer {
 	return &sealer{
 		leader: l, queue: queue, packing: packings[queue], most: packings[queue].page,
-		screen: screen{Screener: l.options.Screen, approvals: allowed}, suspects: alone,
+		screen: screen{Screener: l.options.Screen, approvals: allowed}, suspects: alone, ration: new(ration),
 	}
 }
 
@@ -100,8 +101,15 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
-	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(q.followers[q.queue].inFlight(), blockTime, q.tracker.MaxGas(q.queue.Source())) {
+	head := q.tracker.Head(q.queue.Source())
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(q.followers[q.queue].inFlight(), blockTime, head.MaxGas) {
 		return q.setWaiting(ctx, forBlocks)
+	}
+	room := q.ration.room(head, q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas)
+	if room == 0 && q.isCutOff(q.queue.Source()) {
+		return q.setWaiting(ctx, forNodes)
+	} else if room == 0 {
+		return q.setWaiting(ctx, forDeliveries)
 	}
 	began := time.Now()
 	q.restUntil = began.Add(q.linger/4 - pollEvery/2) // A queue that lingers is read less often.
@@ -109,6 +117,8 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	if err != nil || len(queued) == 0 {
 		return err
 	}
+	isRationed := len(queued) > room
+	queued = queued[:min(len(queued), room)]
 	// SECURITY: a payment that was made before the database was lost must not be planned again.
 	found, queued, err := q.term.Adopt(ctx, queued)
 	if err != nil {
@@ -143,6 +153,9 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	} else {
 		q.screening = nil
 	}
+	if isRationed {
+		plan.Waiting = cmp.Or(plan.Waiting, forDeliveries)
+	}
 	if err != nil || len(found)+len(putOff)+len(plan.Batches)+len(plan.Verdicts) == 0 {
 		q.restUntil = time.Now().Add(restFor)
 		return errors.Join(err, q.setWaiting(ctx, plan.Waiting))
@@ -154,9 +167,12 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	}
 	q.take(term, false, sealed...)
 	q.countShares(sealed, allowed)
+	for _, b := range sealed {
+		q.ration.spend(len(b.Members), q.gas)
+	}
 	q.screen.forget(plan)
 	q.metrics.noteSealed(q.queue, plan, time.Since(began))
-	if q.most = min(2*q.most, q.page); isMore || len(unasked) > 0 {
+	if q.most = min(2*q.most, q.page); isMore || isRationed || len(unasked) > 0 {
 		q.restUntil = time.Time{}
 		again.Poke()
 	} else {

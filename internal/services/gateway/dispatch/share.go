@@ -50,7 +50,7 @@ func roomOf(blockGas uint64, blockTime time.Duration) int64 {
 // withinShares drops the payments that must wait for their account's earlier ones. It reports whether those behind the last may go too.
 func (q *sealer) withinShares(queued []store.Payment) (_ []store.Payment, mayGoOn bool) {
 	side := q.queue.Source()
-	blockGas := q.tracker.MaxGas(side)
+	blockGas := q.tracker.Head(side).MaxGas
 	if !q.term.HasAccounts() || blockGas == 0 {
 		return queued, true
 	}
@@ -104,7 +104,7 @@ func (q *sealer) countShares(sealed []store.Batch, of []store.Payment) {
 	if !q.term.HasAccounts() {
 		return
 	}
-	s, blockGas, bySeq := &q.shares[q.queue.Source()], q.tracker.MaxGas(q.queue.Source()), make(map[int64]*store.Payment, len(of))
+	s, blockGas, bySeq := &q.shares[q.queue.Source()], q.tracker.Head(q.queue.Source()).MaxGas, make(map[int64]*store.Payment, len(of))
 	for i := range of {
 		bySeq[of[i].Seq] = &of[i]
 	}

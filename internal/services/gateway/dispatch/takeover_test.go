@@ -71,3 +71,21 @@ func TestAnOrderThatIsCancelledAsItExpiresEndsAsCancelled(t *testing.T) {
 		w.await(0, payments.Cancelled, "", id)
 	})
 }
+
+func TestANewLeaderShowsAtOnceWhatHappenedWhileNoneLed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.start("a")
+		w.Halt(protocol.Ashgrove, true)
+		var ids []store.ID
+		for number := range uint64(60) {
+			ids = append(ids, w.accept(w.burn(alice, number))...)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		first.kill()
+		w.Halt(protocol.Ashgrove, false)
+		time.Sleep(time.Minute)
+		w.start("b")
+		w.await(3*time.Second, payments.Succeeded, "", ids...)
+	})
+}

@@ -10,7 +10,7 @@ import (
 // packing is how a queue's payments are gathered.
 type packing struct {
 	full   int           // so many are sealed at once
-	gas    uint64        // about the least that one takes
+	gas    uint64        // about what one of the cheapest kind takes
 	page   int           // the most in one plan
 	linger time.Duration // how long fewer wait for company, unless blocks are slow and regular
 }
@@ -20,7 +20,7 @@ var packings = [len(store.Queues)]packing{
 	store.Burns:             {1_000, 1_200, 4_000, 400 * time.Millisecond},
 	store.Instant:           {1_000, 8_000, 4_000, 100 * time.Millisecond},
 	store.SponsoredDeposits: {30, 55_000, 240, 400 * time.Millisecond},
-	store.SponsoredBurns:    {client.MaxBatch, 10_000, 4 * client.MaxBatch, 400 * time.Millisecond},
+	store.SponsoredBurns:    {client.MaxBatch, 13_000, 4 * client.MaxBatch, 400 * time.Millisecond},
 }
 
 // Blocks are worth timing between these. Longer gaps are those of a ledger without a schedule.

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -42,4 +43,68 @@ func TestNoLaterNumberEndsAnOrderWhoseRefusalHasLostItsCause(t *testing.T) {
 			})
 		})
 	}
+}
+
+// named is a packed burn that only the company can submit.
+func (w *world) named(number uint64, amount protocol.Amount) payments.Request {
+	r := w.signed(alice, client.NumberedBurn(shop, amount, transfer.WindowSeries, number), time.Hour)
+	r.Order.Form, r.Order.Submitter = client.Packed, company.Address()
+	r.Order.Signature = evmtest.Sign(r.Order.Digest(w.Deployment), alice)
+	return r
+}
+
+// stream accepts 100 orders a second of one sender, and returns those of each tenth of a second.
+func (w *world) stream(seconds int, each func(tenth int, ids []store.ID)) (all []store.ID) {
+	for tenth := range 10 * seconds {
+		var requests []payments.Request
+		for range 10 {
+			requests = append(requests, w.named(uint64(len(all)+len(requests)+1), dollar))
+		}
+		all = append(all, w.accept(requests...)...)
+		each(tenth, all)
+		time.Sleep(100 * time.Millisecond)
+	}
+	return all
+}
+
+func TestABusySenderThatNamesItsSubmitterWaitsForNoFinalBlock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		time.Sleep(3 * time.Second)
+		w.stream(6, func(tenth int, ids []store.ID) {
+			if tenth < 20 {
+				return
+			}
+			if got := w.get(ids[10*(tenth-20)]); got.Status == payments.Queued || got.Status == payments.Sending {
+				w.Fatalf("after two seconds, %s is %s %+v", got.IdempotencyKey, got.Status, got.Reason)
+			}
+		})
+	})
+}
+
+func TestNoOrderOfABusySenderOvertakesAnotherThroughReorgs(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		random := rand.New(rand.NewPCG(1, 2))
+		w.succeed(w.stream(10, func(tenth int, _ []store.ID) {
+			if tenth%30 == 25 {
+				w.Reorg(protocol.Brindle, 2, random)
+			}
+		})...)
+	})
+}
+
+func TestOrdersLeaveAThirdOfEachBlockAndSayWhyTheyWait(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.LimitGas(protocol.Brindle, 1_950_000)
+		w.start("a")
+		time.Sleep(3 * time.Second)
+		var requests []payments.Request
+		for number := range uint64(300) {
+			requests = append(requests, w.named(number+1, dollar))
+		}
+		ids := w.accept(requests...)
+		w.await(time.Second, payments.Queued, "ledger_busy", ids[len(ids)-1])
+		w.succeed(ids...)
+	})
 }
