@@ -121,11 +121,11 @@ func (s Signature) Recover(digest common.Hash) (common.Address, error) {
 	if !crypto.ValidateSignatureValues(s[crypto.RecoveryIDOffset], r, sValue, true) {
 		return common.Address{}, errors.New("the signature is not in canonical form")
 	}
-	key, err := crypto.SigToPub(digest[:], s[:])
+	key, err := crypto.Ecrecover(digest[:], s[:])
 	if err != nil {
 		return common.Address{}, fmt.Errorf("recover the signer: %w", err)
 	}
-	return crypto.PubkeyToAddress(*key), nil
+	return common.BytesToAddress(crypto.Keccak256(key[1:])), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -63,8 +63,18 @@ func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.B
 
 // Helpers lists the contracts around the ends, but for the custodian. Both ends are created with them as dead ends.
 func (e End) Helpers() []common.Address {
-	all := slices.Concat([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot, e.Rows, e.Fills, e.Forwarder}, e.Modules, e.EarlierHelpers)
-	return slices.DeleteFunc(all, func(helper common.Address) bool { return helper == common.Address{} })
+	own := e.ownHelpers()
+	return slices.DeleteFunc(slices.Concat(own[:], e.Modules, e.EarlierHelpers), func(helper common.Address) bool { return helper == common.Address{} })
+}
+
+// HasHelper reports whether Helpers has an address that is not zero. It allocates nothing, since every payment is checked.
+func (e End) HasHelper(address common.Address) bool {
+	own := e.ownHelpers()
+	return slices.Contains(own[:], address) || slices.Contains(e.Modules, address) || slices.Contains(e.EarlierHelpers, address)
+}
+
+func (e End) ownHelpers() [9]common.Address {
+	return [...]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot, e.Rows, e.Fills, e.Forwarder}
 }
 
 // Predecessor returns the end that Bridge replaces, or zero.

@@ -16,7 +16,7 @@ import (
 // holds both to it.
 func IsDeadEnd(d protocol.Deployment, to common.Address, statuses ...*Status) bool {
 	isInFile := func(e protocol.End) bool {
-		return slices.Contains(e.Earlier, to) || slices.Contains(e.Helpers(), to) ||
+		return slices.Contains(e.Earlier, to) || e.HasHelper(to) ||
 			slices.Contains([]common.Address{{}, e.Bridge, e.Token, e.Custodian, e.Version1}, to)
 	}
 	return isInFile(d.Ashgrove) || isInFile(d.Brindle) || slices.ContainsFunc(statuses, func(s *Status) bool {

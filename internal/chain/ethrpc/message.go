@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	jsonv2 "github.com/go-json-experiment/json"
 	json "github.com/go-json-experiment/json/v1" // It reads long replies several times as fast as encoding/json.
 )
 
@@ -20,6 +21,9 @@ const (
 	freeValues    = 1 << 14
 	bytesPerValue = 24
 )
+
+// inOnePass reads as encoding/json does, but stops at the first fault, and so need not check the whole text beforehand.
+var inOnePass = jsonv2.JoinOptions(json.DefaultOptionsV1(), json.ReportErrorsWithLegacySemantics(false))
 
 // link is one way to a node.
 type link interface {
@@ -69,14 +73,14 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 	if err := spend(ctx, l, len(reply.Result)); err != nil {
 		return err
 	}
-	return decodeBounded(reply.Result, result)
+	return decodeBounded(reply.Result, result, inOnePass)
 }
 
-func decodeBounded(text []byte, into any) error {
+func decodeBounded(text []byte, into any, options jsonv2.Options) error {
 	if bytes.Count(text, []byte(","))+bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) > freeValues+len(text)/bytesPerValue {
 		return errors.New("the reply has more values than any true one of its length")
 	}
-	return json.Unmarshal(text, into)
+	return jsonv2.Unmarshal(text, into, options)
 }
 
 func refusalOf(text []byte) error {
@@ -88,6 +92,6 @@ func refusalOf(text []byte) error {
 	if len(text) > maxErrorBytes {
 		return errors.New("the node's error is too large")
 	}
-	_ = decodeBounded(text, &refusal) // Whatever can be read of it counts.
+	_ = decodeBounded(text, &refusal, json.DefaultOptionsV1()) // Whatever can be read of it counts.
 	return restatedError{refusal.Code, cmp.Or(refusal.Message, fmt.Sprintf("json-rpc error %.200s", text)), refusal.Data}
 }

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	json "github.com/go-json-experiment/json/v1"
 	"github.com/gorilla/websocket"
 )
@@ -19,6 +21,8 @@ const (
 	pingEvery = 30 * time.Second
 	// maxUnreadHeads is far more than a node announces at once, even when it catches up.
 	maxUnreadHeads = 4096
+	// keptBytes is the largest buffer that a socket keeps for its next message.
+	keptBytes = 1 << 20
 )
 
 // socket is a link over a WebSocket. It holds one message at a time, and drops those that nobody waits for.
@@ -93,13 +97,19 @@ func (s *socket) isBroken() bool { return s.life.Err() != nil }
 func (s *socket) Close()         { s.fail(errClosed) }
 
 func (s *socket) read() error {
-	for {
-		_, text, err := s.conn.ReadMessage()
+	for text := new(bytes.Buffer); ; text.Reset() {
+		if text.Cap() > keptBytes {
+			text = new(bytes.Buffer)
+		}
+		_, next, err := s.conn.NextReader()
+		if err == nil {
+			_, err = text.ReadFrom(next)
+		}
 		if err != nil {
 			return err
 		}
 		got := new(message)
-		if err := json.Unmarshal(text, got); err != nil {
+		if err := jsonv2.Unmarshal(text.Bytes(), got, inOnePass); err != nil {
 			return fmt.Errorf("the node sent something that is no JSON-RPC message: %w", err)
 		}
 		if heads := s.heads.Load(); !s.open.answer(got) && heads != nil && got.Params.Result != nil {

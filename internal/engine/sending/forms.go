@@ -148,9 +148,9 @@ func wordOf(n uint64) []byte { return reading.BigOf(n).Bytes() }
 
 // hashWords is Solidity's keccak256(abi.encode(...)) for values of fixed size.
 func hashWords(values ...[]byte) common.Hash {
-	var words []byte
-	for _, value := range values {
-		words = append(words, common.LeftPadBytes(value, 32)...)
+	words := make([]byte, len(values)*common.HashLength)
+	for i, value := range values {
+		copy(words[(i+1)*common.HashLength-len(value):], value)
 	}
 	return crypto.Keccak256Hash(words)
 }

@@ -57,12 +57,15 @@ func newConnLimiter(limit int) *connLimiter {
 func (l *connLimiter) track(connection net.Conn, state http.ConnState) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	known := l.remove(connection)
+	client, known := l.remove(connection)
 	switch {
-	case state == http.StateNew, known && state == http.StateIdle:
-		l.add(connection, &l.idle)
+	case state == http.StateNew:
+		peer, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // Those without an address count as one client.
+		l.add(connection, ClientNetwork(peer.Addr()), &l.idle)
+	case known && state == http.StateIdle:
+		l.add(connection, client, &l.idle)
 	case known && state == http.StateActive:
-		l.add(connection, &l.busy)
+		l.add(connection, client, &l.busy)
 	}
 	if len(l.places) <= l.limit {
 		return
@@ -106,9 +109,7 @@ func (l *connLimiter) victim() net.Conn {
 	return victim
 }
 
-func (l *connLimiter) add(connection net.Conn, class *connClass) {
-	peer, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // Those without an address count as one client.
-	client := ClientNetwork(peer.Addr())
+func (l *connLimiter) add(connection net.Conn, client netip.Prefix, class *connClass) {
 	if class.clients[client] == nil {
 		class.clients[client] = list.New()
 	}
@@ -117,10 +118,10 @@ func (l *connLimiter) add(connection net.Conn, class *connClass) {
 	l.places[connection] = connPlace{class, client, class.clients[client].PushBack(connection), l.changes}
 }
 
-func (l *connLimiter) remove(connection net.Conn) (known bool) {
+func (l *connLimiter) remove(connection net.Conn) (client netip.Prefix, known bool) {
 	place, known := l.places[connection]
 	if !known {
-		return false
+		return client, false
 	}
 	delete(l.places, connection)
 	place.class.size--
@@ -129,5 +130,5 @@ func (l *connLimiter) remove(connection net.Conn) (known bool) {
 	if connections.Len() == 0 {
 		delete(place.class.clients, place.client)
 	}
-	return true
+	return place.client, true
 }

@@ -76,10 +76,12 @@ func (t *session) record(b *Batch, reports []Report, tooLate error) error {
 func (t *session) tell(p Payment, event payment.Event, tooLate error) error {
 	none, reports := new(Batch), []Report{{p.Seq, event}}
 	states, err := t.states(none, reports)
-	if was, isThere := states[p.Seq]; err != nil {
+	if err != nil {
 		return err
-	} else if step, err := payment.Next(was, event); isThere && err == nil && payment.IsInBatch(step.Status) {
-		return t.sealAlone(p, step.Progress)
+	} else if was, isThere := states[p.Seq]; isThere {
+		if step, err := payment.Next(*was, event); err == nil && payment.IsInBatch(step.Status) {
+			return t.sealAlone(p, step.Progress)
+		}
 	}
 	return t.record(none, reports, tooLate)
 }
@@ -87,7 +89,7 @@ func (t *session) tell(p Payment, event payment.Event, tooLate error) error {
 // transition is a step that a payment has taken.
 type transition struct {
 	seq  int64
-	from payments.Progress
+	from *payment.State
 	payment.Step
 }
 
@@ -99,12 +101,12 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 		return 0, err
 	}
 	members := b.membersBySeq()
-	var steps []transition
+	steps := make([]transition, 0, len(reports))
 	for _, r := range reports {
 		was, isThere := states[r.Seq]
 		step, err := payment.Step{}, payment.ErrTooLate
 		if isThere {
-			step, err = payment.Next(was, r.Event)
+			step, err = payment.Next(*was, r.Event)
 		}
 		switch m := members[r.Seq]; {
 		case errors.Is(err, payment.ErrUnchanged), errors.Is(err, payment.ErrTooLate) && tooLate == nil:
@@ -122,7 +124,7 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 		}
 		delete(states, r.Seq)
 		t.postProgress(r.Seq, &was.Progress, &step.Progress)
-		steps = append(steps, transition{r.Seq, was.Progress, step})
+		steps = append(steps, transition{r.Seq, was, step})
 	}
 	t.savePlaces(b, steps)
 	t.saveDoubts(steps)
@@ -130,11 +132,11 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 }
 
 // states returns those of some payments that are in a batch, or are to join it. For a zero batch, it returns those that are in none.
-func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, error) {
+func (t *session) states(b *Batch, reports []Report) (map[int64]*payment.State, error) {
 	if err := t.loadSlots(seqsIn(reports)...); err != nil {
 		return nil, err
 	}
-	states, members := make(map[int64]payment.State, len(reports)), b.membersBySeq()
+	states, members := make(map[int64]*payment.State, len(reports)), b.membersBySeq()
 	var judged, mayEnd []int64
 	for _, r := range reports {
 		at := t.slot(r.Seq)
@@ -153,7 +155,7 @@ func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, e
 		case payment.Cancel, payment.Screened, payment.FloatDry, payment.Unpayable, payment.Recalled:
 			mayEnd = append(mayEnd, r.Seq)
 		}
-		states[r.Seq] = s
+		states[r.Seq] = &s
 	}
 	verdicts, err := t.verdicts(judged)
 	if err != nil {
@@ -169,7 +171,6 @@ func (t *session) states(b *Batch, reports []Report) (map[int64]payment.State, e
 		if s.Reason, s.Due, s.Noted = verdicts[seq].Reason, verdicts[seq].Until, noted[seq]; len(returns[seq]) > 0 {
 			s.ReturnedAt = returns[seq][0].AsOf
 		}
-		states[seq] = s
 	}
 	return states, err
 }
@@ -208,7 +209,7 @@ func (t *session) saveNews(batch int64, steps []transition) error {
 		if s.IsNews && payment.IsGivenUp(s.Status) && s.Status == s.from.Status { // Its end has had its note.
 			restated = append(restated, change{s.seq, s.Progress})
 		} else if s.IsNews {
-			news = append(news, change{s.seq, s.Progress})
+			news = append(slices.Grow(news, len(steps)-i), change{s.seq, s.Progress})
 		}
 		if s.NeedsNote && s.Status.Ended() && s.from.Status != payments.Queued {
 			orphans = append(orphans, s.seq)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"slices"
 )
 
 var errCorrupt = fmt.Errorf("%w: %s", ErrStale, isDamaged)
@@ -85,7 +84,7 @@ func text[T ~string | ~[]byte](c *coder, value *T) {
 	if n := c.length(len(*value)); !c.isReading {
 		c.data = append(c.data, *value...)
 	} else if n > 0 {
-		*value, c.data = T(slices.Clone(c.data[:n])), c.data[n:]
+		*value, c.data = T(string(c.data[:n])), c.data[n:] // It must be a copy, which a string need not repeat.
 	}
 }
 

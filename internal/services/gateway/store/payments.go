@@ -57,11 +57,16 @@ func (t *session) payments(seqs []int64) ([]Payment, error) {
 	if len(seqs) == 0 {
 		return nil, nil
 	}
-	found, err := t.selectPayments("seq = ANY($1) ORDER BY seq", seqs)
-	if err != nil {
+	found := make([]Payment, 0, len(seqs))
+	t.queuePayments(&found, "seq = ANY($1) ORDER BY seq", seqs)
+	if err := t.flush(); err != nil {
 		return nil, err
 	}
-	sorted, ordered := seqsOf(found), make([]Payment, len(seqs))
+	sorted := seqsOf(found)
+	if slices.Equal(sorted, seqs) {
+		return found, nil
+	}
+	ordered := make([]Payment, len(seqs))
 	for i, seq := range seqs {
 		at, isFound := slices.BinarySearch(sorted, seq)
 		if !isFound {
