@@ -13,7 +13,7 @@ A caller that sent the key with `"route": "cedar"` was paid again, where it shou
 - With several routes, a route that has accepted a key sends a link on the home ledger within one block and a second. A batch of deposits is such a link, so a busy route pays nothing more, and neither does an idle one. After two minutes without a link, the route takes no new keys.
 - Before a replica opens a route, it compares *every* route's chain on the home ledger with the database, whichever routes it serves. It asks no other destination.
 - A loss puts a row in `gateway_losses`, which that route's recovery deletes. While there is one, no route takes a new key. The others still send, follow, and answer repeats.
-- A loss is believed if the home ledger, a receipt or the database itself shows it, or a destination when a starting replica first compares with it. A destination that changes its word later stops only its own route.
+- A loss is believed if the home ledger, a receipt or the database itself shows it, or if a destination shows a link that only this database can have made, and that is newer than any it has sealed. Any other unknown link stops its own route alone.
 
 `TestALostKeyPaysOnNoOtherRouteWhileItsOwnIsDown` in `lab/e2e` plays it with an instant payment, a disk that goes back, and a frozen Brindle.
 
@@ -29,7 +29,7 @@ A caller that sent the key with `"route": "cedar"` was paid again, where it shou
 In the first, nothing is lost. In the second, an instant payment is accepted, paid on Brindle, and lost, all between two blocks of the home ledger, with nothing of it left in a mempool there.
 The database, the home ledger and Cedar are the same in both. If Cedar takes new keys, it takes that one in the second history. If it does not, a dead Brindle stops it in the first.
 The only way out is to send nothing on a destination before a home block has recorded it, which takes 12 s, where an instant payment is promised in 2 s.
-So the gap is a copy whose *every* lost key is under about 25 s old: 13 s until the link is sealed, and a block. It closes as soon as Brindle answers.
+So the gap is a copy whose *every* lost key is under about 25 s old: 13 s until the link is sealed, and a block. It closes once Brindle shows the lost link with its log.
 
 **2. New keys on Cedar, after a loss, while Brindle stays down.** Cedar must then tell Brindle's lost keys from new ones, so some bytes of each key must be on a ledger that it can read.
 Eight bytes cost 320 gas on the home ledger, where a whole release costs 484, and at 1,300 a second they would add 5,000,000 gas to blocks that are at their target. The last seconds would still be missing.
@@ -44,5 +44,5 @@ The window is up to two minutes while the treasury cannot send on the home ledge
 
 **The second is a limit.** It is a true pause that names its cause, so it needs no proof.
 
-**One part can be fixed, and should be.** A destination is believed until the replica has caught up with it, which is for as long as that ledger is down or lags. One that then shows a made-up link stops new keys on every route until an operator acts.
-A real link was signed by the treasury, so its transaction proves it. Believe a destination only with that proof.
+**One part could be fixed, and was.** At first a destination was believed until a starting replica had caught up with it. One that was down, and then showed a made-up link, stopped new keys on every route.
+The transaction's signature would not prove a link, since customers choose some of the bytes that the treasury signs, and an old link could be shown again. So a link's ID now has its time and a code from a secret in the database.

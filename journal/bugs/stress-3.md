@@ -7,4 +7,6 @@ Test: go test ./internal/services/gateway/dispatch -run TestOnlyGasLimitsWhatIsS
 
 **Cause.** Sealing waited once 40 batches of 30 orders, or 64 of 500 deposits, were in no block. The bound is there so that a backlog stays cancellable while the ledger takes nothing, but it also applied while the ledger took everything.
 
-**Fix.** Beyond that count, sealing waits only if a batch has missed its block by some seconds, or if the payments in flight would fill two blocks.
+**Fix.** Beyond that count, sealing waits only if a batch has missed its block by some seconds, or if the queue has had [its share of the blocks' gas](../gateway-under-load.md#when-a-ledger-is-full).
+
+A second constant hid behind that one. An account ran 1,024 calls at a time, and a batch of 30 orders counted until it was final, which allowed 320 a second with eight confirmations. A call that is in a block no longer counts.

@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -125,6 +126,25 @@ func (c *Reader) LastLinkAt(ctx context.Context, side protocol.Side, end, sender
 		return ChainEnd{}, at.Named(err)
 	}
 	return at.lastLinkIn(ctx, references, sender)
+}
+
+// LinkOf reads the link that ends a sender's chain from its log.
+func (c *Reader) LinkOf(ctx context.Context, side protocol.Side, sender common.Address, end ChainEnd) (Link, error) {
+	at, err := c.Ledgers[side].Look(ctx)
+	if err != nil {
+		return Link{}, err
+	}
+	state, err := at.State(ctx)
+	if err != nil {
+		return Link{}, err
+	}
+	logs, err := at.RPC.Logs(ctx, Between(LinkedFilter(state, sender), end.Block, end.Block))
+	for i := range logs {
+		if event, err := bridge.References.UnpackLinkedEvent(&logs[i]); err == nil && (Link{event.Previous.Hash, event.Id}).Hash() == end.Hash {
+			return Link{event.Previous.Hash, event.Id}, nil
+		}
+	}
+	return Link{}, at.Named(cmp.Or(err, ErrNoLog))
 }
 
 // NewestBlockTime returns the timestamp of the block at which LastLink would read.

@@ -17,6 +17,8 @@ const (
 	mostShare, leastShare = 2.0 / 3, 1.0 / 64
 	// The share falls between these parts of max_fee_gwei. A steeper fall would make the fee swing.
 	cheap, dear = 1.0 / 32, 1.0 / 4
+	// blocksInFlight bounds what waits in the mempool, where it would go on filling blocks after the share has fallen.
+	blocksInFlight = 4
 )
 
 var forDeliveries = payments.Reason{
@@ -36,16 +38,16 @@ type ration struct {
 	block uint64
 }
 
-// room returns how many payments of some gas may be sealed at a head.
-func (r *ration) room(head ethrpc.Header, maxFeeGwei, each uint64) int {
+// room returns how many payments of some gas may be sealed at a head, while some others wait for a block.
+func (r *ration) room(head ethrpc.Header, maxFeeGwei, each uint64, flying int) int {
 	if head.MaxGas == 0 || head.BaseFee == nil {
 		return math.MaxInt
 	}
+	perBlock := shareAt(head.BaseFee, maxFeeGwei) * float64(head.MaxGas)
 	if head.Number > r.block {
-		added := float64(head.Number-r.block) * shareAt(head.BaseFee, maxFeeGwei)
-		r.gas, r.block = min(r.gas+added*float64(head.MaxGas), mostShare*float64(head.MaxGas)), head.Number
+		r.gas, r.block = min(r.gas+float64(head.Number-r.block)*perBlock, mostShare*float64(head.MaxGas)), head.Number
 	}
-	return int(math.Ceil(r.gas / float64(each)))
+	return max(min(int(math.Ceil(r.gas/float64(each))), int(math.Ceil(blocksInFlight*perBlock/float64(each)))-flying), 0)
 }
 
 func (r *ration) spend(count int, each uint64) { r.gas = max(r.gas-float64(count)*float64(each), 0) }

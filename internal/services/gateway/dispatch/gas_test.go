@@ -17,7 +17,7 @@ func TestTheBaseFeeLevelsOffUnderEndlessOrders(t *testing.T) {
 		fee, highest, late := 1.0, 0.0, 0
 		for block := range uint64(3_600) {
 			head := ethrpc.Header{Number: block + 1, MaxGas: limit, BaseFee: big.NewInt(int64(fee * params.GWei))}
-			count := r.room(head, maxFee, each)
+			count := r.room(head, maxFee, each, 0)
 			r.spend(count, each)
 			used := count * actual
 			if block%12 < 9 {

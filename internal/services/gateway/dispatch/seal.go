@@ -101,11 +101,11 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
-	head := q.tracker.Head(q.queue.Source())
-	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(q.followers[q.queue].inFlight(), blockTime, head.MaxGas) {
+	flying := q.followers[q.queue].inFlight()
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(flying, blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
-	room := q.ration.room(head, q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas)
+	room := q.ration.room(q.tracker.Head(q.queue.Source()), q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas, flying.payments)
 	if room == 0 && q.isCutOff(q.queue.Source()) {
 		return q.setWaiting(ctx, forNodes)
 	} else if room == 0 {

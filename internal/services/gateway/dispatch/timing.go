@@ -52,9 +52,9 @@ type flight struct {
 }
 
 // isBusy reports whether sealing must wait, so that the rest of a backlog can still be cancelled. The short batches of a block and some seconds may always be in flight.
-// More may while the ledger takes them in good time, until they would fill two blocks.
-func (p packing) isBusy(f flight, blockTime time.Duration, blockGas uint64) bool {
+// More may while the ledger takes them in good time.
+func (p packing) isBusy(f flight, blockTime time.Duration) bool {
 	const slack = 6400 * time.Millisecond
 	patience := min(blockTime, maxTimedBlock) + slack
-	return f.batches >= int(patience/p.linger) && (f.longest > patience || blockGas > 0 && uint64(f.payments)*p.gas >= 2*blockGas)
+	return f.batches >= int(patience/p.linger) && f.longest > patience
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -16,11 +19,12 @@ func TestOnlyGasLimitsWhatIsSealedForALedgerThatKeepsUp(t *testing.T) {
 	}{
 		{store.SponsoredDeposits, flight{120, 3_600, blockTime}, false},
 		{store.Deposits, flight{96, 48_000, blockTime}, false},
-		{store.SponsoredDeposits, flight{400, 12_000, blockTime}, true},
+		{store.SponsoredDeposits, flight{500, 15_000, blockTime}, true},
 		{store.SponsoredDeposits, flight{120, 3_600, 2 * blockTime}, true},
 		{store.SponsoredDeposits, flight{3, 90, time.Hour}, false},
 	} {
-		if packings[c.queue].isBusy(c.flying, blockTime, gas) != c.isBusy {
+		room := new(ration).room(ethrpc.Header{Number: 1, MaxGas: gas, BaseFee: common.Big1}, 500, packings[c.queue].gas, c.flying.payments)
+		if (packings[c.queue].isBusy(c.flying, blockTime) || room == 0) != c.isBusy {
 			t.Errorf("%s with %+v in flight: busy is not %v", c.queue, c.flying, c.isBusy)
 		}
 	}

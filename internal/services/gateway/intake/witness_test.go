@@ -26,7 +26,9 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 		db.RequireWitness()
 		var ran reading.ChainEnd
 		route := routeOn(db, protocol.OnlyRoute(protocol.Deployment{}), common.Address{1})
-		route.Verify = func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old", true) }
+		route.Verify = func(ctx context.Context) error {
+			return db.ExpectLink(ctx, store.Witness, ran, "it is old", func() reading.Link { return reading.Link{} })
+		}
 		must.NoError(t, route.Refresh(ctx))
 		s := New(Options{DB: db.DB, Network: protocol.Network{route.Route}, Routes: []*Route{route}, APIKeys: []APIKey{caller}})
 		ctx = withCaller(ctx, &Caller{APIKey: caller, server: s})

@@ -145,7 +145,7 @@ func TestNeitherPruningNorALaggingNodeUndoesARecovery(t *testing.T) {
 		if must.Get(p.Store.Accept(w.Context(), late))[0].Err != nil {
 			w.Error("what was found has been pruned")
 		}
-		must.NoError(w, p.Store.ExpectLink(w.Context(), protocol.Brindle, lagging, "a node lags", true))
+		must.NoError(w, p.Store.ExpectLink(w.Context(), protocol.Brindle, lagging, "a node lags", nil))
 	})
 }
 

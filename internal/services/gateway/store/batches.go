@@ -55,6 +55,7 @@ func (t *session) seal(b *Batch, isLogged bool) error {
 		// A link is known by the batch that follows it. A ledger's last link thus stays known after its own batch is pruned.
 		link = short(b.Link.Previous[:])
 		t.setChainEnd(b.Queue.Source(), b.Link.Hash())
+		t.state.LinkedAt = max(t.state.LinkedAt, t.state.madeAt(b.Link))
 		if b.Queue.Source() != Witness {
 			t.state.Unwitnessed.AtHome = 0
 		} else if err := t.noteLink(t.state.LastBatch+1, b); err != nil {

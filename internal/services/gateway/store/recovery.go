@@ -26,8 +26,9 @@ type Recovery struct {
 }
 
 // ExpectLink takes in the last link that a ledger has run. It marks the database as stale, for some reason, unless it knows the link.
-// It returns ErrStale if the database is stale. Unless the ledger is believed, the other routes go on taking new keys.
-func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.ChainEnd, why string, isBelieved bool) error {
+// It returns ErrStale if the database is stale. The other routes then take no new keys, if the ledger is the home one or can show
+// a link that proves the loss.
+func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.ChainEnd, why string, show func() reads.Link) error {
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
@@ -41,10 +42,14 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.C
 	}
 	err := s.read(ctx, check)
 	if err == nil && isUnknown {
+		var shown reads.Link
+		if side == Witness {
+			shown = show()
+		}
 		err = s.write(ctx, func(t *session) error {
 			err := check(t) // A recovery may have ended meanwhile.
 			if err == nil && isUnknown {
-				if t.state.Stale = why; isBelieved {
+				if t.state.Stale = why; side != Witness || t.state.madeAt(shown) > t.state.LinkedAt {
 					t.markLost(why)
 				}
 				stale = t.state.checkFresh()
@@ -141,7 +146,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			t.setChainEnd(side, finished[side].Cut.Hash)
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
-		t.state.RecoveredAt = t.now
+		t.state.RecoveredAt, t.state.LinkedAt = t.now, max(t.state.LinkedAt, t.now)
 		clear(t.state.Recoveries[:])
 		t.exec("DELETE FROM gateway_losses WHERE route = $1", s.number)
 		delete(t.state.Leases, dispatching)

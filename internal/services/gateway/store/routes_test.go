@@ -105,7 +105,7 @@ func TestARouteThatNeedsARecoveryHoldsUpNoOther(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		cedar := f.route("cedar").lead(time.Minute)
 		f.deposits(1, 1)
-		f.is(f.ExpectLink(f.Context(), Witness, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its destination says so", false), ErrStale)
+		f.is(f.ExpectLink(f.Context(), Witness, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its destination says so", func() reads.Link { return reads.NewLink(reads.LinkHash{}) }), ErrStale)
 		cedar.pay(2, 2)
 		f.equal(ok(f.FindByKey(f.Context(), "", "2")).Status, payments.Succeeded)
 		f.equal(keysOf(f.listAll(Filter{Route: "cedar"})), []string{"2"})
@@ -133,13 +133,28 @@ func TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered(t *testing.T) {
 	f.pay(1, 1)
 	restore()
 	restarted := replicaOf(t, f.location)
-	f.is(restarted.ExpectLink(t.Context(), protocol.Ashgrove, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its ledger shows the lost batch", true), ErrStale)
+	f.is(restarted.ExpectLink(t.Context(), protocol.Ashgrove, reads.ChainEnd{Hash: reads.LinkHash{1}, Block: 1}, "its ledger shows the lost batch", nil), ErrStale)
 	cedar := restarted.route("cedar")
 	answers := cedar.accept(deposit("1"), deposit("known"))
 	f.is(answers[0].Err, ErrLossUnread)
 	f.equal(answers[1].IsRepeat, true)
 	f.is(cedar.OverlookLosses(t.Context()), nil)
 	f.is(cedar.accept(deposit("1"))[0].Err, nil)
+}
+
+func TestADestinationStopsOtherRoutesOnlyWithALinkThatWasLost(t *testing.T) {
+	for isLost, want := range map[bool]error{true: ErrLossUnread, false: nil} {
+		f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+		cedar, newLink := f.route("cedar"), ok(f.LinkMaker(t.Context()))
+		shown := newLink(reads.LinkHash{1})
+		time.Sleep(time.Millisecond)
+		sealed := ok(f.term.Seal(t.Context(), []Batch{{Queue: Instant, Link: newLink(reads.LinkHash{})}}, nil))
+		if time.Sleep(time.Millisecond); isLost {
+			shown = newLink(sealed[0].Link.Hash())
+		}
+		f.is(f.ExpectLink(t.Context(), Witness, reads.ChainEnd{Hash: shown.Hash(), Block: 1}, "it is unknown", func() reads.Link { return shown }), ErrStale)
+		f.is(cedar.accept(deposit("1"))[0].Err, want)
+	}
 }
 
 func TestEveryRouteNoticesARestore(t *testing.T) {

@@ -46,6 +46,8 @@ type state struct {
 	LastBatch, LastEvent int64
 	PrunedEvent          int64 `json:",omitzero"` // the last that has been deleted
 	ChainEnds            [2][]byte
+	LinkSecret           []byte             `json:",omitempty"`
+	LinkedAt             int64              `json:",omitzero"` // the time of the newest link that was sealed, or of the last recovery
 	Queues               [len(Queues)]tally `json:"Routes"`
 	Refills              protocol.Amount    `json:",omitzero"`
 

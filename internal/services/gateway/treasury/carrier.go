@@ -50,6 +50,7 @@ type carrier struct {
 	*Treasury
 	side      protocol.Side
 	chain     *sending.Chain
+	newLink   func(previous reading.LinkHash) reading.Link
 	isStalled atomic.Bool
 	// repairedAt is the block of the last repair whose orphans have been ended.
 	repairedAt atomic.Uint64
@@ -128,7 +129,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 			payable[i] = orderOf(&rest[i])
 		}
 		for len(rest) > 0 {
-			size, link := checked.Fit(payable, options.Instant), reading.NewLink(previous)
+			size, link := checked.Fit(payable, options.Instant), c.newLink(previous)
 			if of.terms.AreRows { // Each takes about twice the gas of a text.
 				size = min(max(checked.Fit(slices.Repeat(payable[:size], 2), false)/2, 1), sending.MaxRows)
 			}
@@ -237,7 +238,7 @@ func (c *carrier) Stall() payments.Reason {
 // EmptyBatch implements dispatch.Witness.
 func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
 	empty, waiting, err := c.chain.EmptyBatch(ctx)
-	return store.Batch{Queue: c.Queues()[0], Link: empty.Link, After: empty.After}, waiting, err
+	return store.Batch{Queue: c.Queues()[0], Link: c.newLink(empty.Link.Previous), After: empty.After}, waiting, err
 }
 
 // Carry implements dispatch.Carrier.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,8 +32,6 @@ type Config struct {
 type Treasury struct {
 	config  Config
 	metrics metrics
-	// hasCaughtUp means that this process has seen the destination agree with the database.
-	hasCaughtUp atomic.Bool
 }
 
 // New returns a Treasury that does nothing until Carriers or Watch is called.
@@ -52,13 +49,17 @@ func (t *Treasury) Carriers(term context.Context, room *sending.SharedRoom) ([]d
 		<-term.Done() // Nothing is sent or followed until a recovery ends the term.
 		return nil, err
 	}
+	newLink, err := t.config.Store.LinkMaker(term)
+	if err != nil {
+		return nil, err
+	}
 	var both [len(protocol.Sides)]*carrier
 	for _, side := range protocol.Sides {
 		end, err := t.config.Store.ChainEnd(term, side)
 		if err != nil {
 			return nil, err
 		}
-		both[side] = &carrier{Treasury: t, side: side, next: map[seriesFor]transfer.Numbered{}, chain: t.config.Client.NewChain(t.config.Key, side, end)}
+		both[side] = &carrier{Treasury: t, side: side, newLink: newLink, next: map[seriesFor]transfer.Numbered{}, chain: t.config.Client.NewChain(t.config.Key, side, end)}
 	}
 	both[protocol.Ashgrove].chain.Share(room)
 	for _, c := range both {

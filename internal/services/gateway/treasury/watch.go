@@ -17,6 +17,7 @@ import (
 
 const (
 	checkEvery   = time.Second
+	showTimeout  = 2 * time.Second
 	othersEvery  = 10 * time.Second
 	catchUpEvery = 100 * time.Millisecond
 	releaseEvery = 200 * time.Millisecond
@@ -35,8 +36,12 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 	if err != nil {
 		return err
 	}
-	// A running process learns of a loss from its receipts. So a destination that changes its word afterwards stops only its own route.
-	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last), side != store.Witness || !t.hasCaughtUp.Load())
+	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last), func() reading.Link {
+		asking, cancel := context.WithTimeout(ctx, showTimeout)
+		defer cancel()
+		link, _ := t.config.Client.LinkOf(asking, side, t.config.Key.Address(), last) // Without it, this route stops all the same.
+		return link
+	})
 }
 
 // CheckHome compares every route of the database with the home ledger, and marks those that have lost data. It asks no destination.
@@ -56,7 +61,7 @@ func checkHome(ctx context.Context, c *sending.Client, db *store.DB, isDue func(
 		last, err := c.LastLinkAt(ctx, protocol.Ashgrove, route.Vault, route.Treasury)
 		if err == nil {
 			why := fmt.Sprintf("it lacks the treasury's batch in %s block %d", c.Config().Deployment.Name(protocol.Ashgrove), last.Block)
-			err = route.ExpectLink(ctx, protocol.Ashgrove, last, why, true)
+			err = route.ExpectLink(ctx, protocol.Ashgrove, last, why, nil)
 		}
 		if err != nil && !errors.Is(err, store.ErrStale) {
 			return fmt.Errorf("compare the route %s with the home ledger: %w", route.Name, err)
@@ -95,7 +100,6 @@ func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
 			err = t.check(ctx, store.Witness)
 		}
 		if errors.Is(err, store.ErrStale) || err == nil && !newest.Before(began) {
-			t.hasCaughtUp.Store(true)
 			stop()
 		} else if err == nil && time.Since(idleSince) >= idleAfter {
 			err = t.config.Client.MakeBlock(ctx, t.config.Key, store.Witness)
