@@ -209,12 +209,8 @@ func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Paymen
 		queued, err = q.term.Due(ctx, q.queue, q.most)
 	}
 	isMore, isEmpty := len(queued) == q.most, len(queued) == 0
-	if q.fresh == nil {
-		var mayGoOn bool
-		queued, mayGoOn = q.withinShares(queued)
-		isMore = isMore && mayGoOn
-	}
-	switch {
+	queued, mayGoOn := q.withinShares(queued)
+	switch isMore = isMore && mayGoOn; {
 	case err != nil:
 	case isEmpty:
 		q.heldSince, q.screening = time.Time{}, nil
