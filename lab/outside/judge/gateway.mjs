@@ -266,6 +266,9 @@ function awaitsBrindle(h, { what, amount, at, error }) {
   return !link || at < h.finality(link, amount).seen + NOTICED_MS
 }
 
+/** A refusal waits for Brindle too. The client repeats such a request only so often, and then ends the story. */
+const isPending = ({ code }) => code === 'refusal_pending'
+
 /** A replica is excused while it or the database is out, and while another is frozen in a write. A cancellation also needs the ledgers. */
 export function requestsAreAnswered(h, broke) {
   const spans = [
@@ -276,7 +279,7 @@ export function requestsAreAnswered(h, broke) {
     ...h.stalls.map((stall) => ({ ...stall, hits: () => true })),
   ]
   const calm = h.calls.filter(
-    (call) => !awaitsBrindle(h, call) && !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)),
+    (call) => !isPending(call) && !awaitsBrindle(h, call) && !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)),
   )
   for (const call of calm) if (!isDefinite(call.status)) broke(`no fault explains that it had no answer within ${PATIENCE_MS} ms`, call)
   const waits = calm.flatMap(({ what, asked, at }) => (what === 'create' ? at - asked : [])).sort((a, b) => a - b)
