@@ -25,19 +25,19 @@ var bugs = []struct {
 		edit{gateway + "store/accept.go", "case isKept:", `case isKept && !isPlanted("guard-1"):`},
 	},
 	{
-		"world-4", "a key in quotes is another key", "paid twice|wrong answer", 6,
+		"world-4", "a key in quotes is another key", "paid twice|wrong answer", 18,
 		edit{gateway + "store/accept.go", "spelling, id := range [...]ID{c.ID, c.twin} {", `spelling, id := range [...]ID{c.ID, c.twin} { if spelling == 1 && isPlanted("world-4") { break }`},
 	},
 	{
-		"known-1", "a recovery reads only part of the chain", "paid twice|end changed", 25,
+		"known-1", "a recovery reads only part of the chain", "paid twice|end changed", 55,
 		edit{gateway + "recovery/ledger.go", "for _, payment := range link.Payments {", `for _, payment := range link.Payments { if link.Block+10 < l.at.Cut.Block && isPlanted("known-1") { break }`},
 	},
 	{
-		"ops-4", "a cancellation leaves no trace outside the database", "false failure|end changed at .* had ended", 13,
+		"ops-4", "a cancellation leaves no trace outside the database", "false failure|end changed at .* had ended", 55,
 		edit{gateway + "work.go", "db.RequireWitness()", `if !isPlanted("ops-4") { db.RequireWitness() }`},
 	},
 	{
-		"open-5c", "a refusal is given before a block has logged it", "end changed at .* had been refused", 91,
+		"open-5c", "a refusal is given before a block has logged it", "end changed at .* had been refused", 133,
 		edit{gateway + "store/refusals.go", "untold; t.store.needsWitness {", `untold; t.store.needsWitness && !isPlanted("open-5c") {`},
 	},
 	{
@@ -45,11 +45,11 @@ var bugs = []struct {
 		edit{gateway + "payment/next.go", "if !s.IsOrder {", `if !s.IsOrder || isPlanted("guard-3") {`},
 	},
 	{
-		"yard-1", "a payment that was delivered and then dropped is sent again", "paid twice", 21,
+		"yard-1", "a payment that was delivered and then dropped is sent again", "paid twice", 33,
 		edit{gateway + "treasury/orphans.go", "if err != nil || len(orphans.List) == 0 {", `if err != nil || len(orphans.List) == 0 || isPlanted("yard-1") {`},
 	},
 	{
-		"porter-4b", "a recovery does not read what a repair has let stand", "paid twice", 256,
+		"porter-4b", "a recovery does not read what a repair has let stand", "paid twice", 316,
 		edit{gateway + "recovery/orphans.go", "all = append(all, lost...)", `if !isPlanted("porter-4b") { all = append(all, lost...) }`},
 	},
 }

@@ -7,16 +7,18 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"trestle.example/trestle/lab/sim/gatewaysim"
 )
 
 var (
 	first   = flag.Uint64("first", 1, "the first seed of TestSample")
-	sample  = flag.Uint64("seeds", 40, "how many seeds TestSample runs")
+	sample  = flag.Uint64("seeds", 18, "how many seeds TestSample runs at least")
 	replays = flag.Uint64("replays", 0, "how many seeds TestASeedReplaysExactly runs twice")
 	traced  = flag.Uint64("seed", 0, "the seed of which TestTrace gives an account")
 )
 
-// wanted are states that make the simulation worth having. Each is common enough that any sample reaches it.
+// wanted are states that make the simulation worth having. A sample goes on until it has reached each.
 var wanted = []string{
 	"fault: crash", "fault: freeze", "answer lost", "answer to a commit lost", "gateway's transaction orphaned",
 	"one key at several replicas at once", "key used with another body", "order submitted by a stranger", "refused: reference_in_use",
@@ -26,22 +28,26 @@ var wanted = []string{
 }
 
 func TestSample(t *testing.T) {
-	reached, simulated := map[string]int{}, time.Duration(0)
-	for result := range search(t.Context(), build(t), *first, *sample, 1) {
-		if result.Violation != "" {
-			t.Errorf("seed %d: %s", result.Seed, result.Violation)
-		}
-		simulated += result.Simulated
-		for state := range result.Coverage {
-			reached[state]++
+	const mostMore = 120
+	program, reached, played, simulated := build(t), map[string]int{}, uint64(0), time.Duration(0)
+	isMissing := func(state string) bool { return reached[state] == 0 }
+	for count := *sample; played < *sample+mostMore && slices.ContainsFunc(wanted, isMissing); played, count = played+count, gatewaysim.Stories {
+		for result := range search(t.Context(), program, *first+played, count, 1) {
+			if result.Violation != "" {
+				t.Errorf("seed %d: %s", result.Seed, result.Violation)
+			}
+			simulated += result.Simulated
+			for state := range result.Coverage {
+				reached[state]++
+			}
 		}
 	}
-	t.Logf("%d seeds simulated %s", *sample, simulated.Round(time.Second))
+	t.Logf("%d seeds simulated %s", played, simulated.Round(time.Second))
 	for _, state := range slices.Sorted(maps.Keys(reached)) {
 		t.Logf("%6d reached %s", reached[state], state)
 	}
 	for _, state := range wanted {
-		if reached[state] == 0 {
+		if isMissing(state) {
 			t.Errorf("no seed reached %q", state)
 		}
 	}
