@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"math/big"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -27,7 +29,7 @@ import (
 func TestARouteIsAddedAndAnotherRetiredUnderLoad(t *testing.T) {
 	s := networktest.Quick()
 	s.Destinations = []scenario.Destination{{Name: "cedar", ChainSettings: s.Brindle}, {Name: "dunlin", ChainSettings: s.Brindle}}
-	w := start(t, network.Options{Scenario: s, Wallets: 5, Shape: network.Shape{Validators: 1, Signers: 4, Coordinators: 2, Monitor: true, APIs: 1}})
+	w := start(t, network.Options{Scenario: s, Wallets: 4, Shape: network.Shape{Validators: 1, Signers: 4, Coordinators: 2, Monitor: true, APIs: 1}})
 	services := w.net.WithRole(network.Signer)
 	for _, role := range []network.Role{network.Coordinator, network.Monitor, network.API} {
 		services = append(services, w.net.WithRole(role)...)
@@ -36,7 +38,15 @@ func TestARouteIsAddedAndAnotherRetiredUnderLoad(t *testing.T) {
 		for _, m := range some {
 			w.must(w.net.Process(m.Name).Restart())
 		}
-		w.must(w.net.AwaitReady(w.ctx, some, func(string) {}))
+		for _, m := range some {
+			networktest.Eventually(t, func() error {
+				response, err := get(w.ctx, m.ControlURL()+"/readyz/brindle")
+				if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+					err = fmt.Errorf("%s answers %s", m.Name, response.Status)
+				}
+				return err
+			})
+		}
 	}
 
 	// The lab's route to Dunlin is forgotten, so that only that ledger is left, and the operators' nodes of it.
@@ -58,10 +68,11 @@ func TestARouteIsAddedAndAnotherRetiredUnderLoad(t *testing.T) {
 	}
 	restart(services...)
 	w.Client = w.connect(w.clientFile().Config)
-	cedar, holder := must.Get(w.On("cedar")), w.key(network.WalletKey(4))
-	must.Get(w.Pay(w.ctx, w.bob, client.Deposit(w.bob.Address(), 50_000*dollar, ""), client.WaitOptions{}))
-	must.Get(cedar.Pay(w.ctx, holder, client.Deposit(holder.Address(), 30*dollar, ""), client.WaitOptions{}))
-	stop := w.keepSending(map[client.Key]func(common.Address, protocol.Amount, string) client.Order{w.alice: client.Deposit, w.bob: client.Burn})
+	cedar, holder, payer := must.Get(w.On("cedar")), w.alice, w.key(network.WalletKey(4))
+	must.Get(w.Pay(w.ctx, w.bob, client.Deposit(w.bob.Address(), 50_000*dollar, "funds"), client.WaitOptions{}))
+	must.Get(cedar.Pay(w.ctx, holder, client.Deposit(holder.Address(), 30*dollar, "funds"), client.WaitOptions{}))
+	w.must(w.net.Transact(w.ctx, network.WalletKey(4), protocol.Ashgrove, deployed.Ashgrove.Token, token.PackApprove(deployed.Ashgrove.Bridge, big.NewInt(1<<60))))
+	stop := w.keepSending(map[client.Key]numberedOrder{payer: client.NumberedDeposit, w.bob: client.NumberedBurn})
 
 	as := func(key string, args ...string) *networktest.Running {
 		return w.trestle(append(args, "--keystore", w.net.Keystore(key), "--password-file", w.net.PasswordFile())...)
@@ -83,15 +94,12 @@ func TestARouteIsAddedAndAnotherRetiredUnderLoad(t *testing.T) {
 	addTable("client")
 	as(network.AdminKey, "admin", "connect", "--route", "elm", "--send", "--wait").Expect(0, "ashgrove/elm: done", "ashgrove/cedar: done")
 
-	holds := func(args ...string) *networktest.Running { return as(network.WalletKey(4), args...) }
-	holds("deposit", "5", "--route", "cedar").Expect(0) // It is under way when the route retires.
+	w.trestle("deposit", "5", "--route", "cedar").Expect(0) // It is under way when the route retires.
 	as(network.AdminKey, "admin", "close-deposits", "--route", "cedar", "--send").Expect(0, "take no more deposits")
-	holds("deposit", "5", "--route", "cedar").Expect(2)
-	holds("burn", "20", "--route", "cedar", "--to", "elm", "--wait").Expect(0, "arrived")
-	last := []*networktest.Running{holds("burn", "15", "--route", "cedar", "--wait"), holds("burn", "8", "--route", "elm", "--wait")}
-	for _, burn := range last {
-		burn.Expect(0, "released")
-	}
+	w.trestle("deposit", "5", "--route", "cedar").Expect(2)
+	w.trestle("burn", "20", "--route", "cedar", "--to", "elm", "--wait").Expect(0, "arrived")
+	w.trestle("burn", "15", "--route", "cedar", "--wait").Expect(0, "released")
+	w.trestle("burn", "8", "--route", "elm", "--wait").Expect(0, "released")
 
 	count, worst := stop()
 	if t.Logf("the slowest of Brindle's %d transfers took %s", count, worst.Round(100*time.Millisecond)); count < 1_000 || worst > 30*time.Second {
@@ -111,8 +119,10 @@ func editTOML(t *testing.T, path string, edit func(map[string]any)) {
 	must.NoError(t, os.WriteFile(path, must.Get(toml.Marshal(file)), 0o600))
 }
 
+type numberedOrder = func(to common.Address, amount protocol.Amount, series string, number uint64) client.Order
+
 // keepSending has each key send a batch of 100 every second. Stopping it waits for them all to be paid.
-func (w *world) keepSending(senders map[client.Key]func(common.Address, protocol.Amount, string) client.Order) (stop func() (count int, worst time.Duration)) {
+func (w *world) keepSending(senders map[client.Key]numberedOrder) (stop func() (count int, worst time.Duration)) {
 	var batches sync.WaitGroup
 	var mu sync.Mutex
 	var count int
@@ -137,12 +147,13 @@ func (w *world) keepSending(senders map[client.Key]func(common.Address, protocol
 	}
 	ctx, end := context.WithCancel(w.ctx)
 	for key, order := range senders {
-		orders := make([]client.Order, 100)
-		for i := range orders {
-			orders[i] = order(common.Address{0xee, byte(i)}, dollar, "")
-		}
 		batches.Go(func() {
-			for service.Sleep(ctx, time.Second) {
+			for number := uint64(0); service.Sleep(ctx, time.Second); {
+				orders := make([]client.Order, 100)
+				for i := range orders {
+					orders[i] = order(common.Address{0xee, byte(i)}, dollar, "load", number)
+					number++
+				}
 				batches.Go(func() { carry(key, orders) })
 			}
 		})

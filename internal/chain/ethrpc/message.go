@@ -16,6 +16,8 @@ import (
 // bytes of JSON can take over a hundred once decoded, and go-ethereum's client decodes whatever it is sent.
 const (
 	maxReplyBytes = 64 << 20
+	// maxStateBytes is for a call or an account's code. No true one has a tenth of it.
+	maxStateBytes = 4 << 20
 	maxErrorBytes = 1 << 20
 	// A result may have freeValues values, and one more for every bytesPerValue of its length. Logs have one for about 45.
 	freeValues    = 1 << 14
@@ -25,10 +27,12 @@ const (
 // inOnePass reads as encoding/json does, but stops at the first fault, and so need not check the whole text beforehand.
 var inOnePass = jsonv2.JoinOptions(json.DefaultOptionsV1(), json.ReportErrorsWithLegacySemantics(false))
 
+var errTooLong = errors.New("the reply is too large")
+
 // link is one way to a node.
 type link interface {
-	// exchange sends a request, and returns the reply with its ID.
-	exchange(ctx context.Context, id uint64, request []byte) (*message, error)
+	// exchange sends a request, and returns the reply with its ID. It need not read one beyond the limit.
+	exchange(ctx context.Context, id uint64, request []byte, limit int) (*message, error)
 	isBroken() bool
 	Close()
 }
@@ -58,7 +62,11 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 	if err != nil {
 		return err
 	}
-	reply, err := l.exchange(ctx, id, request)
+	limit := maxReplyBytes
+	if method == "eth_call" || method == "eth_getCode" {
+		limit = maxStateBytes
+	}
+	reply, err := l.exchange(ctx, id, request, limit)
 	switch {
 	case err != nil:
 		return err
@@ -67,6 +75,8 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 		return errors.New("the node refused a request without saying which: " + refusalOf(reply.Error).Error())
 	case !isNull(reply.Error):
 		return refusalOf(reply.Error)
+	case len(reply.Result) > limit:
+		return errTooLong
 	case len(reply.Result) == 0:
 		return rpc.ErrNoResult
 	}

@@ -81,7 +81,7 @@ func Dial(chainID uint64, address string) *Node {
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
-	n.poster = poster{address, outbound.NewClient(outbound.PingOften, func(t *http.Transport) { t.DialContext, n.transport = n.dial, t }), make(chan struct{}, longAtOnce)}
+	n.poster = newPoster(address, outbound.NewClient(outbound.PingOften, func(t *http.Transport) { t.DialContext, n.transport = n.dial, t }))
 	n.requests, n.cancel = context.WithCancelCause(context.Background())
 	return n
 }

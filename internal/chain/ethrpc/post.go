@@ -11,23 +11,28 @@ import (
 	json "github.com/go-json-experiment/json/v1"
 )
 
-// SECURITY: only longAtOnce of a node's replies are read beyond longReplyBytes at a time, however many requests are open.
-const (
-	longReplyBytes = 4 << 20
-	longAtOnce     = 2
-)
+// gate lets only as many replies as its channel holds be read beyond some bytes.
+type gate struct {
+	bytes  int
+	passed chan struct{}
+}
 
 // poster is a link over HTTP.
 type poster struct {
 	url    string
 	client *http.Client
-	long   chan struct{}
+	gates  []gate
+}
+
+// SECURITY: the gates bound the memory that a node's replies take, however many requests are open.
+func newPoster(url string, client *http.Client) poster {
+	return poster{url, client, []gate{{128 << 10, make(chan struct{}, MaxParallel/2)}, {4 << 20, make(chan struct{}, 2)}}}
 }
 
 func (poster) isBroken() bool { return false }
 func (p poster) Close()       { p.client.CloseIdleConnections() }
 
-func (p poster) exchange(ctx context.Context, _ uint64, body []byte) (*message, error) {
+func (p poster) exchange(ctx context.Context, _ uint64, body []byte, limit int) (*message, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -43,13 +48,19 @@ func (p poster) exchange(ctx context.Context, _ uint64, body []byte) (*message, 
 		return nil, rpc.HTTPError{Status: response.Status, StatusCode: response.StatusCode, Body: text}
 	}
 	var text bytes.Buffer
-	if _, err = text.ReadFrom(io.LimitReader(response.Body, longReplyBytes)); err == nil && text.Len() == longReplyBytes {
+	isWhole := func(within int) bool {
+		_, err = text.ReadFrom(io.LimitReader(response.Body, int64(within-text.Len())))
+		return err != nil || text.Len() < within
+	}
+	for i := 0; !isWhole(p.stageEnd(i, limit)); i++ {
+		if text.Len() == limit {
+			return nil, errTooLong
+		}
 		select {
-		case p.long <- struct{}{}:
-			defer func() { <-p.long }()
-			_, err = text.ReadFrom(http.MaxBytesReader(nil, response.Body, maxReplyBytes-longReplyBytes))
+		case p.gates[i].passed <- struct{}{}:
+			defer func() { <-p.gates[i].passed }()
 		case <-ctx.Done():
-			err = ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 	if err != nil {
@@ -61,4 +72,12 @@ func (p poster) exchange(ctx context.Context, _ uint64, body []byte) (*message, 
 		err = io.ErrUnexpectedEOF
 	}
 	return reply, err
+}
+
+// stageEnd returns how far a reply may be read once it has passed so many gates.
+func (p poster) stageEnd(passed, limit int) int {
+	if passed == len(p.gates) {
+		return limit
+	}
+	return min(p.gates[passed].bytes, limit)
 }

@@ -149,7 +149,7 @@ func (s *socket) write(received *atomic.Uint64) (err error) {
 	return err
 }
 
-func (s *socket) exchange(ctx context.Context, id uint64, request []byte) (*message, error) {
+func (s *socket) exchange(ctx context.Context, id uint64, request []byte, _ int) (*message, error) {
 	key := strconv.FormatUint(id, 10)
 	replied := s.open.add(key)
 	for outgoing := s.outgoing; ; outgoing = nil {

@@ -14,13 +14,14 @@ import (
 // The second route retires after the burn. The ledgers' clocks then skip the hour, which every config allows for.
 func TestAnOnwardTransferIsGivenBackAfterItsHour(t *testing.T) {
 	t.Parallel()
-	w := twoRoutes{world: newWorld(t, startAnvil)}
-	w.cedar, w.contracts = w.startLedger("cedar", 31_339, startAnvil), must.Get(thirdparty.Load(networktest.Root(t)))
+	quick := anvilWith("--block-time 0.2 --hardfork osaka --enable-tx-gas-limit")
+	w := twoRoutes{world: newWorld(t, quick)}
+	w.cedar, w.contracts = w.startLedger("cedar", 31_339, quick), must.Get(thirdparty.Load(networktest.Root(t)))
 	w.makeKeys(nil)
 	w.issueUSDC()
 	w.deployBoth()
 	w.configure()
-	ledgerTable := regexp.MustCompile(`(?m)^\[(ashgrove|brindle|route\.\w+)]\n`)
+	ledgerTable := regexp.MustCompile(`(?m)^\[(ashgrove|brindle|route\.\w+)].*\n`)
 	for _, name := range append(signers[:3:3], "coordinator", "monitor", "api", "alice") {
 		p := w.parties[name]
 		config := regexp.MustCompile(`(?m)^max_head_age.*\n`).ReplaceAllString(w.read(p.path("config.toml")), "")
