@@ -105,13 +105,13 @@ func TestAStepKeepsNoMoreRepliesThanItsBudget(t *testing.T) {
 	const replyBytes = 8 << 20
 	long := strings.Repeat("0", replyBytes-4)
 	node := overSocket(t, func(request rpcRequest) []string {
-		if request.Method != "eth_call" {
+		if request.Method != "eth_getRawTransactionByHash" {
 			return []string{healthyReply(request)}
 		}
 		return []string{fmt.Sprintf(`{"jsonrpc":"2.0","id":%s,"result":"0x%s"}`, request.ID, long)}
 	})
 	call := func(ctx context.Context) error {
-		_, err := node.Call(ctx, ethereum.CallMsg{}, common.Hash{})
+		_, err := ethrpc.Request[string](ctx, node, "eth_getRawTransactionByHash")
 		return err
 	}
 	// One at a time, since on a slow machine a reply that waits behind nine others outlasts its request.
