@@ -21,12 +21,12 @@ type gate struct {
 type poster struct {
 	url    string
 	client *http.Client
-	gates  []gate
+	gates  [2]gate
 }
 
 // SECURITY: the gates bound the memory that a node's replies take, however many requests are open.
 func newPoster(url string, client *http.Client) poster {
-	return poster{url, client, []gate{{128 << 10, make(chan struct{}, MaxParallel/2)}, {4 << 20, make(chan struct{}, 2)}}}
+	return poster{url, client, [2]gate{{128 << 10, make(chan struct{}, MaxParallel/2)}, {4 << 20, make(chan struct{}, 2)}}}
 }
 
 func (poster) isBroken() bool { return false }
