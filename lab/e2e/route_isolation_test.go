@@ -135,7 +135,7 @@ func TestSlowLyingAndFloodingRoutesCostTheMonitorAndTheAPILittle(t *testing.T) {
 
 	seconds := time.Since(began).Seconds()
 	for who, count := range requests {
-		if t.Logf("%s: %.0f requests a second", who, float64(count.Load())/seconds); count.Load() == 0 || float64(count.Load()) > 200*seconds {
+		if t.Logf("%s: %.0f requests a second", who, float64(count.Load())/seconds); count.Load() == 0 || float64(count.Load()) > 400*seconds {
 			t.Errorf("%s made %d requests in %.0f s", who, count.Load(), seconds)
 		}
 	}

@@ -28,7 +28,7 @@ type Options struct {
 	Dir      string // for the network, whose data is erased afterwards
 	Programs network.Programs
 	Clients  []string      // "go" and "sdk"
-	Duration time.Duration // of the traffic in batches
+	Duration time.Duration // of the traffic in batches; zero leaves it out
 	Calls    int           // single payments at once, in each direction
 	Progress func(line string)
 }
@@ -83,6 +83,9 @@ func measure(ctx context.Context, out io.Writer, from account, name string, opti
 
 	trials := []trial{
 		inBatches("batches", options.Duration, false), allAtOnce(options.Calls), inBatches("batches, with an allowance", options.Duration, true),
+	}
+	if trials[0].calls == nil {
+		trials = trials[1:2]
 	}
 	options.Progress(name + ": depositing what the burns will spend")
 	if err := fund(ctx, bridge, key, trials); err != nil {

@@ -27,35 +27,16 @@ type checkedFile struct {
 	isLog       bool
 }
 
-// The driver is C that has been translated to Go, so it passes addresses, and those of Go functions for callbacks.
-type (
-	openFunc     = func(tls *libc.TLS, vfs, name, file uintptr, flags int32, outFlags uintptr) int32
-	transferFunc = func(tls *libc.TLS, file, data uintptr, size int32, offset int64) int32
-)
+type transferFunc = func(tls *libc.TLS, file, data uintptr, size int32, offset int64) int32
 
-func cast[To, From any](value From) To { return *(*To)(unsafe.Pointer(&value)) }
-
-var usualVFS *sqlite3.Tsqlite3_vfs
-
-var registerChecked = sync.OnceFunc(func() {
-	tls := libc.NewTLS()
-	defer tls.Close()
-	usualVFS = cast[*sqlite3.Tsqlite3_vfs](sqlite3.Xsqlite3_vfs_find(tls, 0))
-	address := libc.Xmalloc(tls, libc.Tsize_t(unsafe.Sizeof(*usualVFS)))
-	vfs := cast[*sqlite3.Tsqlite3_vfs](address)
-	*vfs = *usualVFS
-	vfs.FzName, _ = libc.CString(checkedVFS) // Without memory, the line above has failed.
-	vfs.FszOsFile += int32(unsafe.Sizeof(checkedFile{}))
-	vfs.FxOpen = cast[uintptr, openFunc](openChecked)
-	sqlite3.Xsqlite3_vfs_register(tls, address, 0)
-})
+var registerChecked = sync.OnceFunc(func() { registerVFS(checkedVFS, unsafe.Sizeof(checkedFile{}), openChecked) })
 
 func checkedPart(file uintptr) *checkedFile {
-	return cast[*checkedFile](file + uintptr(usualVFS.FszOsFile))
+	return cast[*checkedFile](file + uintptr(usualVFS().FszOsFile))
 }
 
 func openChecked(tls *libc.TLS, vfs, name, file uintptr, flags int32, outFlags uintptr) int32 {
-	code := cast[openFunc](usualVFS.FxOpen)(tls, vfs, name, file, flags, outFlags)
+	code := cast[openFunc](usualVFS().FxOpen)(tls, vfs, name, file, flags, outFlags)
 	if code == sqlite3.SQLITE_OK && flags&(sqlite3.SQLITE_OPEN_MAIN_DB|sqlite3.SQLITE_OPEN_WAL) != 0 {
 		opened, f := cast[*sqlite3.Tsqlite3_file](file), checkedPart(file)
 		usual := cast[*sqlite3.Tsqlite3_io_methods](opened.FpMethods)

@@ -28,6 +28,9 @@ type Options struct {
 	IsDurable bool
 	// ChecksPages makes SQLite keep and check a checksum in each page. The file must come from AddChecksums.
 	ChecksPages bool
+	// MapsPages makes SQLite's readers take pages straight from the system's cache, unless it ChecksPages. The file must never
+	// shrink, and an error of the disk then ends the process. journal/look-ups.md has the gain.
+	MapsPages bool
 	// Readers and Writers are the sizes of the two pools. Each has at least one connection, and SQLite has one writer.
 	Readers, Writers int
 	// Patience is how long Watch waits for one of PostgreSQL's answers. Zero means for ever.
@@ -82,6 +85,10 @@ func Open(location string, options Options) (*DB, error) {
 	}
 	writer := reader + "&_txlock=immediate&_pragma=journal_mode(wal)" + synchronous +
 		"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
+	if options.MapsPages && !options.ChecksPages {
+		registerMapped()
+		reader += "&vfs=" + mappedVFS + "&_pragma=mmap_size(1)" // Any size makes it ask the VFS for each page.
+	}
 	db := &DB{Path: path, LogPath: path + "-wal"}
 	var readErr, writeErr error
 	db.Reader, readErr = sql.Open("sqlite", reader)

@@ -20,8 +20,8 @@ thousands of single calls at once. Run it from the repository's root, after "mak
 for each client, and fails if a call does, or if a recipient gets the wrong amount.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Calls < 1 || options.Duration < time.Second {
-				return errors.New("--calls must be at least 1, and --duration at least 1s")
+			if options.Calls < 1 {
+				return errors.New("--calls must be at least 1")
 			}
 			if options.Programs, err = network.FindPrograms(); err != nil {
 				return err
@@ -32,7 +32,7 @@ for each client, and fails if a call does, or if a recipient gets the wrong amou
 	}
 	command.Flags().StringVar(&options.Dir, "dir", ".run/sending", "the network's folder")
 	command.Flags().StringSliceVar(&options.Clients, "clients", []string{"go", "sdk"}, "the clients to measure")
-	command.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to send batches")
+	command.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to send batches; 0 makes only the single calls")
 	command.Flags().IntVar(&options.Calls, "calls", 1_800, "how many single calls to make at once, in each direction")
 	return command
 }

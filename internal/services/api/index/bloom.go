@@ -1,7 +1,9 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -56,12 +58,16 @@ func (s *Store) RefreshBlooms(ctx context.Context) error {
 		return err
 	}
 	next := blooms{map[int64]bloom{}, known.losses}
+	slices.SortFunc(all.segments, func(a, b *segment) int { return cmp.Compare(a.size, b.size) })
 	for _, one := range all.segments {
 		if one.size > maxBloomPostings || all.sourcesOf(one) != nil {
 			continue
 		}
 		filter := known.bySegment[one.id]
 		if filter == nil {
+			if len(next.bySegment) > len(known.bySegment) { // After a start the largest take many seconds, and the rest need not wait.
+				s.blooms.Store(&blooms{maps.Clone(next.bySegment), known.losses})
+			}
 			if filter, err = s.readBloom(ctx, one); err != nil {
 				return err
 			}

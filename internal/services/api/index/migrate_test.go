@@ -27,7 +27,7 @@ func (f *fixture) revertTo16() {
 		for _, account := range []common.Address{{}, alice, bob, carol} {
 			t.unposted = slices.DeleteFunc(t.unposted, func(p posting) bool { return p.key == rareKey(byOrphaned, account) })
 		}
-		_, err = t.tx.Exec(withPrefix(`DROP TABLE @fills; DROP TABLE @parcels; DROP TABLE @credits; ALTER TABLE @rewound DROP COLUMN diverted;
+		_, err = t.tx.ExecContext(t.ctx, withPrefix(`DROP TABLE @fills; DROP TABLE @parcels; DROP TABLE @credits; ALTER TABLE @rewound DROP COLUMN diverted;
 			DROP TABLE @tariffs; DROP TABLE @owing; DROP TABLE @sheets; DROP TABLE @tallies; DROP INDEX @rewound_by_sender;
 			DELETE FROM @postings; DELETE FROM @segments`))
 		f.Must(err)

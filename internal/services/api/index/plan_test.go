@@ -32,14 +32,14 @@ func (f *fixture) plan(text string) string {
 		explain, args := "EXPLAIN QUERY PLAN "+f.store.db.Adapt(text), make([]any, count)
 		if f.store.db.IsPostgres {
 			// Its planner would rightly scan tables this small. Forbidden to, it still does if it has no other way.
-			_, err := t.tx.Exec("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan; PREPARE asked AS " + text)
+			_, err := t.tx.ExecContext(t.ctx, "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan; PREPARE asked AS " + text)
 			if err != nil {
 				return err
 			}
-			defer func() { _, _ = t.tx.Exec("DEALLOCATE asked") }()
+			defer func() { _, _ = t.tx.ExecContext(t.ctx, "DEALLOCATE asked") }()
 			explain, args = fmt.Sprintf("EXPLAIN EXECUTE asked(NULL%s)", strings.Repeat(", NULL", count-1)), nil
 		}
-		rows, err := t.tx.Query(explain, args...)
+		rows, err := t.tx.QueryContext(t.ctx, explain, args...)
 		if err != nil {
 			return err
 		}

@@ -117,10 +117,15 @@ func (t *session) entries(query statement, keep func(*entry) bool, args ...any) 
 	if t.isVersion1 {
 		scan = scanVersion1Run
 	}
+	var room []entry
 	err := t.each(query, args, func(rows *sql.Rows) error {
 		return scan(rows, func(e *entry) {
 			if keep(e) {
-				kept = append(kept, new(*e))
+				if len(room) == 0 { // One allocation holds as many again as have been kept.
+					room = make([]entry, min(len(kept)+1, maxRun/2))
+				}
+				room[0] = *e
+				kept, room = append(kept, &room[0]), room[1:]
 			}
 		})
 	})

@@ -13,7 +13,8 @@ import (
 type session struct {
 	store    *Store
 	ctx      context.Context
-	tx       *sql.Tx
+	tx       transaction
+	ended    func() error // reports that the caller has given up
 	pool     *pool
 	bound    map[statement]runner
 	failed   error
@@ -55,22 +56,40 @@ const endIfAbandoned = "SET LOCAL idle_in_transaction_session_timeout = '60s'"
 func (s *Store) transactWatched(ctx context.Context, p *pool, options *sql.TxOptions, progress func(), work func(*session) error) error {
 	lineage := s.lineage.Load()
 	filters := s.currentBlooms() // Later ones may lack what this transaction still sees in a segment.
+	open := func(tx transaction, bound map[statement]runner) *session {
+		t := &session{store: s, ctx: ctx, tx: tx, ended: ctx.Err, pool: p, bound: bound, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
+		if t.lineage, t.progress = lineage, progress; !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context.
+			t.ctx = context.WithoutCancel(ctx)
+		}
+		return t
+	}
+	if p == &s.reader && !s.db.IsPostgres {
+		return s.desks.use(ctx, p.DB, func(d *desk) error {
+			t := open(d.Conn, d.bound)
+			err := work(t)
+			return cmp.Or(t.failed, err)
+		})
+	}
 	tx, err := p.BeginTx(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{store: s, ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
-	t.lineage = lineage
-	if t.progress = progress; !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
-		t.ctx = context.WithoutCancel(ctx)
-	} else if p == &s.writer {
+	t := open(tx, map[statement]runner{})
+	if s.db.IsPostgres && p == &s.writer {
 		_, t.failed = tx.ExecContext(ctx, endIfAbandoned)
 	}
 	if err := work(t); err != nil || t.failed != nil {
 		return cmp.Or(t.failed, err)
 	}
 	return tx.Commit()
+}
+
+// transaction is one of database/sql's, or a desk's connection.
+type transaction interface {
+	ExecContext(ctx context.Context, text string, args ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, text string, args ...any) (*sql.Rows, error)
+	QueryRowContext(ctx context.Context, text string, args ...any) *sql.Row
 }
 
 // runner is a statement in a transaction.
@@ -82,7 +101,7 @@ type runner interface {
 
 // byText is a runner that leaves it to the driver whether to prepare the statement.
 type byText struct {
-	tx   *sql.Tx
+	tx   transaction
 	text string
 }
 
@@ -100,20 +119,34 @@ func (b byText) QueryRowContext(ctx context.Context, args ...any) *sql.Row {
 
 // run is the only way to a statement.
 func (t *session) run(s statement, use func(runner) error) error {
-	switch {
+	switch t.failed = cmp.Or(t.failed, t.ended()); {
 	case t.failed != nil:
 		return t.failed
 	case t.isVersion1:
 		t.bound[s] = byText{t.tx, t.pool.adapt(strings.ReplaceAll(version1Statements[s], "@", t.prefix))}
-	case t.pool.prepared == nil:
+	case t.pool.isPostgres || t.pool == &t.store.writer && t.pool.prepared == nil:
 		t.bound[s] = byText{t.tx, t.pool.adapt(statements[s])}
 	case t.bound[s] == nil:
-		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
+		if t.failed = t.bind(s); t.failed != nil {
+			return t.failed
+		}
 	}
 	t.queries++
 	t.failed = use(t.bound[s])
 	t.progress()
 	return t.failed
+}
+
+func (t *session) bind(s statement) error {
+	if tx, isWriter := t.tx.(*sql.Tx); isWriter {
+		t.bound[s] = tx.StmtContext(t.ctx, t.pool.prepared[s])
+		return nil
+	}
+	prepared, err := t.tx.(*sql.Conn).PrepareContext(t.ctx, t.pool.adapt(statements[s]))
+	if err == nil {
+		t.bound[s] = prepared
+	}
+	return err
 }
 
 func (t *session) exec(s statement, args ...any) error {

@@ -38,6 +38,7 @@ var ErrForeign = errors.New("the index belongs to another deployment or version;
 type Store struct {
 	db             *database.DB
 	reader, writer pool
+	desks          desks
 	// isGuest means that the database may have other routes' tables, so this one's names begin with its identity.
 	isGuest bool
 
@@ -80,7 +81,7 @@ func Open(ctx context.Context, location string, route protocol.Route) (*Store, e
 }
 
 func open(ctx context.Context, location string, route protocol.Route, patience time.Duration) (*Store, error) {
-	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1, Patience: patience})
+	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1, Patience: patience, MapsPages: true})
 	if err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
@@ -94,6 +95,7 @@ func open(ctx context.Context, location string, route protocol.Route, patience t
 		db: db, route: route, network: protocol.Network{route}, isGuest: isGuest, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
 		reader: pool{DB: db.Reader, adapt: adapt, isPostgres: db.IsPostgres}, writer: pool{DB: db.Writer, adapt: adapt, isPostgres: db.IsPostgres},
 	}
+	s.desks.taken = make(chan struct{}, ReadConnections)
 	s.reading.Store(new(sync.RWMutex))
 	if err := s.start(ctx); err != nil {
 		s.Close()
@@ -112,7 +114,7 @@ func (s *Store) start(ctx context.Context) error {
 	}
 	// pgx prepares and caches statements by itself, unless its URL says that a pooler rules that out.
 	if !s.db.IsPostgres {
-		if err := errors.Join(s.writer.prepareAll(ctx), s.reader.prepareAll(ctx)); err != nil {
+		if err := s.writer.prepareAll(ctx); err != nil {
 			return err
 		}
 	}
@@ -163,7 +165,10 @@ func (s *Store) create(ctx context.Context) error {
 }
 
 // Close waits for running queries and closes the database.
-func (s *Store) Close() { s.db.Close() }
+func (s *Store) Close() {
+	s.desks.close()
+	s.db.Close()
+}
 
 // History returns a side's recent block summaries. The caller must not modify them.
 func (s *Store) History(side protocol.Side) History { return *s.histories[side].Load() }

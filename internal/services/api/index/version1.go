@@ -88,7 +88,7 @@ func (s *Store) findTables(old *session) (*archive, error) {
 
 // version1 returns the same transaction, for the tables of version 1 that have a prefix.
 func (t *session) version1(prefix string) *session {
-	return &session{store: t.store, ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, progress: t.progress, isVersion1: true, prefix: prefix}
+	return &session{store: t.store, ctx: t.ctx, tx: t.tx, ended: t.ended, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, progress: t.progress, isVersion1: true, prefix: prefix}
 }
 
 // isWhole reports whether there are tables, and they go on until the old bridge was closed and drained.
