@@ -1,11 +1,12 @@
-import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
+import { type Address, type Chain, type Client, createClient, defineChain, type GetBlockReturnType, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './model/blocks.ts'
 import type { Deployment, Direction, End } from './model/deployment.ts'
 import { RefusedError } from './model/errors.ts'
 import { apiUrlsOf, checkNetwork, ledgerOf, type Network, networkOfOne, type RouteIn, routeIn } from './model/network.ts'
-import type { Rewound, SeriesInBlock } from './model/payment.ts'
+import type { Rewound } from './model/payment.ts'
 import type { Allowance } from './plumbing/allowance.ts'
+import type { Company } from './plumbing/company.ts'
 import { withDeadlines } from './plumbing/deadline.ts'
 import { Overlap } from './plumbing/overlap.ts'
 import { quorum } from './plumbing/quorum.ts'
@@ -59,6 +60,9 @@ export type Payer = {
   clearing: Semaphore
 }
 
+/** One reply about a ledger's newest block, and the calls that got it. */
+export type Newest = { block: GetBlockReturnType; company: Company }
+
 export type Ledger = End & {
   side: Side
   name: string
@@ -68,8 +72,7 @@ export type Ledger = End & {
   mayBeBalanced: boolean
   maxFee: bigint
   payers: Map<Address, Payer>
-  /** Without this, each of a block's hundreds of calls would decode the logs of them all. */
-  searches: Overlap<SeriesInBlock>
+  newest: Overlap<Newest>
   /** What each repair of this ledger has rewound, and the reads of that which are open. */
   rewound: Map<string, Rewound>
   rewinding: Overlap<Rewound>
@@ -153,7 +156,7 @@ function openLedger(route: RouteIn, side: Side, given: Transport[], { maxFee, pa
     mayBeBalanced: others.length === 0 && !oneNode,
     maxFee,
     payers,
-    searches: new Overlap(),
+    newest: new Overlap(),
     rewound: new Map(),
     rewinding: new Overlap(),
     unlessAborted: (ask) => ask(),

@@ -9,7 +9,7 @@ import { type Order, totalOf } from '../model/order.ts'
 import { atBest, capWait, outlasts, type Queue } from '../model/queue.ts'
 import { isFull, lifetimeOf, payeesOf } from '../model/terms.ts'
 import { type Features, featuresOf } from '../reading/features.ts'
-import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
+import { type Head, readHead, readTogether, refuse, refuseWith } from '../reading/head.ts'
 import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
@@ -209,7 +209,6 @@ function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { di
   if (paused) refuse(head, 'paused', `The bridge is paused on ${name}. Try again once it has resumed.`)
 }
 
-/** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
 async function readDestination(
   ledger: Ledger,
   head: Head,
@@ -217,7 +216,22 @@ async function readDestination(
   orders: readonly Order[],
   reads: ContractFunctionParameters[],
 ): Promise<Destination> {
-  const recipients = [...new Set(orders.flatMap((order) => paidThere(order) ?? []))]
+  const own = { recipients: orders.flatMap((order) => paidThere(order) ?? []), reads }
+  const { found, places } = await readTogether(head, 'destination', [own], async (calls) => {
+    const [recipients, all] = [[...new Set(calls.flatMap((call) => call.recipients))], calls.flatMap((call) => call.reads)]
+    return { found: await readAll(ledger, head, source, recipients, all), places: new Map(all.map((read, i) => [read, i])) }
+  })
+  return { ...found, head, results: reads.map((read) => found.results[places.get(read) as number]) }
+}
+
+/** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
+async function readAll(
+  ledger: Ledger,
+  head: Head,
+  source: Ledger,
+  recipients: readonly Address[],
+  reads: ContractFunctionParameters[],
+): Promise<Destination> {
   const blocks =
     ledger.side === 'brindle'
       ? { address: ledger.custodian, abi: mintAbi, functionName: 'refused' }

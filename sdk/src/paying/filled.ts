@@ -35,7 +35,8 @@ export function fillSearchOf({ source, from, orders }: Subject, status: Status):
   if (first.direction !== 'deposits' || !address) return undefined
   const [own, lots] = [offerOf(first).feeBps, groupsOf(status, orders).flatMap(lotsOf)]
   const fees = Array.from({ length: maxFillFeeBps + 1 }, (_, i) => (own + i) % (maxFillFeeBps + 1)).filter(Boolean) // Its own is first.
-  const ids = fees.flatMap((fillFeeBps) => lots.map((lot) => idOf(from, lot, offerOf({ ...first, fast: true, fillFeeBps }))))
+  const idsByFee = lots.map((lot) => idsOf(from, lot, offerOf({ ...first, fast: true }).fillBy))
+  const ids = fees.flatMap((feeBps) => idsByFee.map((idAt) => idAt(feeBps)))
   const parts = inGroups(ids, lotsPerRead)
   return {
     reads: parts.map((part) => ({ address, abi: fillsAbi, functionName: 'firstFilled', args: [part] })),
@@ -62,6 +63,11 @@ function lotsOf({ firstRef, texts, payments }: Group): Lot[] {
   }))
 }
 
-function idOf(from: Address, { ref, payments }: Lot, { feeBps, fillBy }: ReturnType<typeof offerOf>): Hash {
-  return keccak256(encodeAbiParameters(lotFields, [from, ref, feeBps, fillBy, payments]))
+/** Encodes a lot once, since its ID is wanted at a hundred fees. */
+function idsOf(from: Address, { ref, payments }: Lot, fillBy: number): (feeBps: number) => Hash {
+  const fields = hexToBytes(encodeAbiParameters(lotFields, [from, ref, 0, fillBy, payments]))
+  return (feeBps) => {
+    fields.set([feeBps >> 8, feeBps & 0xff], 3 * 32 - 2)
+    return keccak256(fields)
+  }
 }

@@ -2,7 +2,7 @@
 // the program, and whose test holds this copy to its own.
 import { type Address, concat, hexToBytes, isAddressEqual } from 'viem'
 import type { Ledger } from '../client.ts'
-import type { Head } from './head.ts'
+import { type Head, readTogether } from './head.ts'
 import { inGroups } from './multicall.ts'
 
 const recognizer =
@@ -11,7 +11,12 @@ const perRequest = 256
 const burnAddress = '0x000000000000000000000000000000000000dEaD'
 
 /** Returns those of some addresses that a ledger shows nobody can spend from. */
-export async function deadEndsOn({ node, name }: Ledger, head: Head, addresses: readonly Address[]): Promise<Address[]> {
+export async function deadEndsOn(ledger: Ledger, head: Head, addresses: readonly Address[]): Promise<Address[]> {
+  const found = await readTogether(head, 'dead ends', addresses, (all) => recognize(ledger, head, [...new Set(all)]))
+  return found.filter((address) => addresses.includes(address))
+}
+
+async function recognize({ node, name }: Ledger, head: Head, addresses: readonly Address[]): Promise<Address[]> {
   const found = inGroups(addresses, perRequest).map(async (group) => {
     const data = concat([recognizer, ...group])
     const kinds = hexToBytes(await node.request({ method: 'eth_call', params: [{ data }, { blockHash: head.hash }] }))

@@ -1,10 +1,11 @@
 // The block that a read rests on, and the one check of whether its node is behind.
 import type { Hash } from 'viem'
 import { getBlock } from 'viem/actions'
-import type { Ledger, Trestle } from '../client.ts'
+import type { Ledger, Newest, Trestle } from '../client.ts'
 import { type AsOf, heightsOf, type ReadOptions } from '../model/blocks.ts'
 import type { ErrorCode } from '../model/codes.ts'
 import { CannotTellError, RefusedError } from '../model/errors.ts'
+import { Company, type UnlessAborted } from '../plumbing/company.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
 /** The milliseconds for which a node is given to reach `minBlock`. */
@@ -23,37 +24,61 @@ export type Head = {
   behind?: string
   /** What has been read at this block. See `readOnce`. */
   reads: Map<string, Promise<unknown>>
+  company: Company
+  /** It begins the keys of the company's reads, since routes share the home ledger's blocks. */
+  route: string
+  unlessAborted: UnlessAborted
+}
+
+function readNewest({ node, newest, unlessAborted }: Ledger): Promise<Newest> {
+  return unlessAborted(() => newest.joinOrRead('', async () => ({ block: await getBlock(node), company: new Company() })))
 }
 
 /** Returns the node's newest block. It waits only if that comes before a payment which the caller must see. */
 export async function readHead(trestle: Trestle, ledger: Ledger, { minBlock, signal }: ReadOptions & Abortable): Promise<Head> {
-  const { node, side, name } = ledger
+  const { side, name, route, unlessAborted } = ledger
   const least = heightsOf(trestle.seen.minBlock, minBlock)[side] ?? 0
   const giveUpAt = performance.now() + minBlockPatience
-  let block = await getBlock(node)
-  while (block.number < least && performance.now() < giveUpAt && !signal?.aborted) {
+  let newest = await readNewest(ledger)
+  while (newest.block.number < least && performance.now() < giveUpAt && !signal?.aborted) {
     await nextTick(trestle.pollingInterval, signal)
-    block = await getBlock(node)
+    newest = await readNewest(ledger)
   }
 
+  const { block, company } = newest
+  company.size++
   const { hash, parentHash, number, timestamp, baseFeePerGas } = block
   const time = new Date(1000 * Number(timestamp)).toISOString().replace('.000', '')
   const asOf = { [side]: Number(number), [`${side}_hash`]: hash, [`${side}_time`]: time, time }
-  const head = { hash, parentHash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, reads: new Map() }
+  const reading = { reads: new Map(), company, route: route.name, unlessAborted }
+  const head = { hash, parentHash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, ...reading }
   const age = Math.round(Date.now() / 1000 - Number(timestamp))
   if (age > trestle.maxHeadAge) return { ...head, behind: `the node's newest block of ${name} is ${age} seconds old` }
   return number < least ? { ...head, behind: `the node has not reached ${name} block ${least}` } : head
 }
 
 /** Lets the checks that rest on one block share a read. The key must say all that the read depends on. */
-export function readOnce<T>({ reads }: Head, key: string, read: () => Promise<T>): Promise<T> {
-  if (!reads.has(key)) reads.set(key, read())
+export function readOnce<T>({ reads, company, route, unlessAborted }: Head, key: string, read: () => Promise<T>): Promise<T> {
+  if (!reads.has(key)) reads.set(key, company.share(`${route} ${key}`, read, unlessAborted))
   return reads.get(key) as Promise<T>
 }
 
+/** Lets concurrent calls ask about their items in one read. Its result may cover other calls' items too. */
+export function readTogether<Item, T>(
+  { company, route, unlessAborted }: Head,
+  key: string,
+  items: readonly Item[],
+  read: (items: readonly Item[]) => Promise<T>,
+): Promise<T> {
+  return company.gather(`${route} ${key}`, items, read, unlessAborted)
+}
+
 /** Returns the same block for reads of another route's contracts. */
-export const headFor = (head: Head, route: string): Promise<Head> =>
-  readOnce(head, `route ${route}`, async () => ({ ...head, reads: new Map() }))
+export function headFor(head: Head, route: string): Promise<Head> {
+  const key = `route ${route}`
+  if (!head.reads.has(key)) head.reads.set(key, Promise.resolve({ ...head, route, reads: new Map() }))
+  return head.reads.get(key) as Promise<Head>
+}
 
 /** Throws that something is not known, if the node is behind. */
 export function checkCurrent({ behind }: Head, what: string): void {

@@ -50,8 +50,7 @@ export async function findPayments(
   let block = searchFrom
   for (;;) {
     const key = `uses by ${owner} of ${isNumbered(ref) ? ref.slice(0, -12) : 'texts'} in ${block}`
-    const search = () => seriesIn(ledger, owner, ref, block, head)
-    const { payments, before } = await readOnce(head, key, () => ledger.searches.joinOrRead(`${key} at ${head.hash}`, search))
+    const { payments, before } = await readOnce(head, key, () => seriesIn(ledger, owner, ref, block, head))
     const payment = payments.get(ref)
     if (payment) return [payment]
     if (before === 0n) break

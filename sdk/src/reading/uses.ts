@@ -7,7 +7,7 @@ import { isNumbered, numberOf, windowSize } from '../model/numbered.ts'
 import type { Payment } from '../model/payment.ts'
 import { type Reference, refOf, twinsOf } from '../model/reference.ts'
 import { checkAncestor } from './branch.ts'
-import { type Head, readOnce } from './head.ts'
+import { type Head, readOnce, readTogether } from './head.ts'
 import { finalBlock, statusOf } from './ledger.ts'
 import { inGroups, readMany } from './multicall.ts'
 import { cancelledIn } from './search.ts'
@@ -51,8 +51,9 @@ function spellingsOf({ from, reference }: Question): Pick<Use, 'from' | 'referen
 
 /** Asks only the permanent contract, if the deployment names it, so a route that has moved since is no obstacle. */
 export async function areAllUnused(ledger: Ledger, questions: readonly Question[], head: Head): Promise<boolean> {
-  const records = await readRecords(ledger, questions.flatMap(spellingsOf), head, ledger.references)
-  return [...records.values()].every((record) => record?.state === 0)
+  const asked = questions.flatMap(spellingsOf)
+  const records = await readRecords(ledger, asked, head, ledger.references)
+  return asked.every(({ from, ref }) => records.get(from + ref)?.state === 0)
 }
 
 /** Returns a use for each question, in order. */
@@ -96,6 +97,15 @@ async function readRecords(
   record?: Address,
 ): Promise<Map<string, Recorded | undefined>> {
   const address = record ?? (await statusOf(ledger, head)).contracts.references
+  return readTogether(head, `records of ${address}`, asked, (all) => lookUpAll(ledger, address, all, head))
+}
+
+async function lookUpAll(
+  ledger: Ledger,
+  address: Address,
+  asked: readonly Pick<Use, 'from' | 'ref'>[],
+  head: Head,
+): Promise<Map<string, Recorded | undefined>> {
   const bySender = new Map<Address, Set<Hash>>()
   for (const { from, ref } of asked) bySender.set(from, (bySender.get(from) ?? new Set<Hash>()).add(ref))
   const calls = [...bySender].flatMap(([from, all]) =>

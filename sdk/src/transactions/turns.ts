@@ -7,7 +7,7 @@ import type { Abortable } from '../plumbing/poll.ts'
 import { Semaphore } from '../plumbing/semaphore.ts'
 
 /** How many of an account's calls are under way at once. */
-const maxInFlight = 256
+const maxInFlight = 1024
 
 export async function withPayer<T>(ledger: Ledger, account: Address, call: (payer: Payer) => Promise<T>): Promise<T> {
   const address = getAddress(account)
