@@ -445,15 +445,18 @@ func TestATrackerNoticesFillsAndSecondLegs(t *testing.T) {
 
 		burn := bindings.Batch{Groups: []bindings.Group{{FirstRef: protocol.Series{2}.Ref(0), Payments: protocol.AppendPayment(nil, bob, protocol.Unit)}}}
 		n.mine(n.base.Brindle, evmtest.Tx{From: alice, To: n.base.contracts.Brindle.Bridge, Data: bridge.Minter.PackBurnOnward(new(big.Int).SetUint64(n.cedar.contracts.Brindle.ChainID), carol, burn)})
-		expect = n.track(protocol.Brindle, following.Tracked{From: alice, To: bob, Amount: protocol.Unit, Ref: burn.Groups[0].FirstRef})
+		expect = n.track(protocol.Brindle, following.Tracked{From: alice, To: bob, Amount: protocol.Unit, Ref: burn.Groups[0].FirstRef, LastChain: n.cedar.contracts.Brindle.ChainID})
 		expect("confirming false false false")
 		parcel := n.hold()
 		expect("forwarding false false false")
 		must.NoError(t, n.base.ends.Forward(parcel))
 		expect("forwarding false false false")
+		const viewLife = 500 * time.Millisecond // for which a Tracker keeps its look at the last ledger
 		n.relay(n.cedar, protocol.Deposits)
+		time.Sleep(viewLife)
 		expect("arrived true false false")
 		n.deepen()
+		time.Sleep(viewLife)
 		expect("arrived true true true")
 	})
 }

@@ -53,7 +53,7 @@ func lookupsCommand() *cobra.Command {
 		},
 	}
 	load.Flags().StringVar(&dir, "dir", "", "the network's folder, which is a run's --out")
-	load.Flags().IntVar(&options.Rate, "rate", 5000, "look-ups a second")
+	load.Flags().IntVar(&options.Rate, "rate", 8000, "look-ups a second")
 	load.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to go on")
 	load.Flags().StringSliceVar(&options.Kinds, "kinds", lookups.Kinds, "the kinds of look-ups")
 	load.Flags().StringVar(&options.Replica.Cores, "cores", "", "keep the replica on these cores, such as 0-3")

@@ -22,7 +22,7 @@ func TestAnOnwardTransferIsGivenBackAfterItsHour(t *testing.T) {
 	w.deployBoth()
 	w.configure()
 	ledgerTable := regexp.MustCompile(`(?m)^\[(ashgrove|brindle|route\.\w+)].*\n`)
-	for _, name := range append(signers[:3:3], "coordinator", "monitor", "api", "alice") {
+	for _, name := range append(signers[:3:3], "monitor", "api", "alice") {
 		p := w.parties[name]
 		config := regexp.MustCompile(`(?m)^max_head_age.*\n`).ReplaceAllString(w.read(p.path("config.toml")), "")
 		p.write("config.toml", ledgerTable.ReplaceAllString(config, "${0}max_head_age = '2h'\n"))

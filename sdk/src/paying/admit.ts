@@ -52,6 +52,7 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   const needed = totalOf(orders)
   if (balance < needed)
     refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
+  await head.unlessAborted(() => head.company.pace())
   const fills = isSigned ? undefined : fillSearchOf(subject, status)
   const arrival = await arrivalOf(
     trestle,

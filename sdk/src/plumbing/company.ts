@@ -1,6 +1,11 @@
 /** Makes a wait end when its call is aborted. */
 export type UnlessAborted = <T>(ask: () => Promise<T>) => Promise<T>
 
+/** The milliseconds for which a company's calls may keep the event loop from its replies and timers. */
+const slice = 50
+
+const nextTurn = (): Promise<void> => new Promise((resolve) => setTimeout(resolve))
+
 type Gathering = { items: unknown[]; result: Promise<unknown> }
 
 /**
@@ -11,6 +16,19 @@ export class Company {
   size = 0
   readonly #reads = new Map<string, Promise<unknown>>()
   readonly #gatherings = new Map<string, Gathering>()
+  #queue = Promise.resolve()
+  #sliceBegan = performance.now()
+
+  /** Comes just before costly work. A shared read wakes all the calls at once, and they would otherwise never yield. */
+  pace(): Promise<void> {
+    if (this.size < 2) return this.#queue
+    this.#queue = this.#queue.then(async () => {
+      if (performance.now() - this.#sliceBegan < slice) return
+      await nextTurn()
+      this.#sliceBegan = performance.now()
+    })
+    return this.#queue
+  }
 
   share<T>(key: string, read: () => Promise<T>, unlessAborted: UnlessAborted): Promise<T> {
     const begun = this.#reads.get(key) as Promise<T> | undefined
@@ -32,7 +50,7 @@ export class Company {
     const all = (open?.items ?? []) as Item[]
     for (const item of items) all.push(item)
     const readAll = async (): Promise<T> => {
-      await new Promise((resolve) => setTimeout(resolve))
+      await nextTurn()
       this.#gatherings.delete(key)
       return read(all)
     }
