@@ -18,3 +18,5 @@ Seed 2000102263 then failed by the judge's mistake. A flooded route delivered an
 The judge now wants that of every transfer that was held before the hour, and wants a later one to go on if it can.
 
 **A wrong guess.** The first fix for the first row waited for the logs only after a call's receipt. The seed still failed, because its carrier had given the call up for lost, and it had run all the same.
+
+**A second reading** accepts both changes to the simulation. go-ethereum's cap is on the fee alone. The least size of a transaction is now a rule of the config file, so a smaller one is no longer a valid case.

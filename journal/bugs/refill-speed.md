@@ -19,3 +19,5 @@ They refuse any fee but the one that was filled, and name it. In Go the question
 A client also cannot see a fill that is in no block yet, one of a batch with other orders, or one on another route. The sender pays once in each case, and the filler's limit bounds its loss.
 
 **Cost.** A stranger who knows a deposit's reference can have it refused, by first paying its recipient 99% of it. The sender then uses that fee or another reference.
+
+A second reading agrees. After the reorg the Vault's state is one in which the deposit never happened, so no rule of the Vault's can tell a retry from a first try.

@@ -27,3 +27,5 @@ The second needs coin on every destination, and lets a dead one stop all others.
 A shared record would work among new routes alone, for deposits alone, at over a quarter more gas, and would give each route's admin that same power over the others. The promise would still have every exception above.
 
 **Way out.** Retry on the same route. To move a payment, cancel its reference on the first route, and wait until that is final.
+
+**A second reading** found no way round. A record that only one ledger holds cannot stop a burn on another, and a released Vault consults nobody. The table's figures of gas were not measured again.
