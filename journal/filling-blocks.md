@@ -25,3 +25,25 @@ While one coordinator sent alone, a block had about 3,750 releases, or 312 a sec
 The highest rate that holds was not measured again.
 
 **What is left.** The last eighth of a block, and about 500 gas of overhead on each release.
+
+## Mints, where a block takes several deliveries
+
+**Problem.** A Minter with no Slot was treated as a Vault. At five times peak, one block of Ashgrove brings 18,000 mints, or 151,000,000 gas. Blocks of 60,000,000 need three for that, so the floor is 3 s.
+The simulation, which had never had such a Minter, showed two faults.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Each batch asks for what those ahead leave of their block. The old rule took them to use two fifths of their gas, and mints use over nine tenths | Three batches and 47,000,000 gas a block, so four blocks | Four batches a block, so three blocks |
+| A standby holds its rival to half a block of mints. It had expected all that it would have in flight, which is four blocks | It took over in the first wave, and in a backlog the two displaced each other. 12 batches reverted, and some 70 were cancelled | One takeover, at the end of a backlog |
+| A standby waits four blocks longer while full blocks have deliveries. Lane 1's new entries go behind the batches in flight | That takeover | None |
+
+On real processes, with half the rate and half the gas in a block, the three together took the mint p99 from 7.78 s to 3.37 s, and the wasted gas from 0.7% to none. That is one run each, on cores that other work used too.
+
+Equal batches of an eighth of a block were the other option. By arithmetic they stop at 53,000,000, since the eighth no longer fits.
+
+The same packing fills [very small blocks of Ashgrove](bugs/tail-1b.md).
+
+## Releases always win ties
+
+In `many-updates`, the reorg left an empty head, and put six blocks' deposits back in the mempool. They took 192,000,000 of the next block's 200,000,000 gas at the going tip, and the releases lost the tie to them.
+Batches of mints already tipped a wei more than the nodes suggest, and releases did so only after a full block. Now all do, which also removes a special case. It costs a wei for each unit of gas.

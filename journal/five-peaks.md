@@ -77,3 +77,19 @@ The aim was that no transfer costs over 3% more than in version 1, counting its 
 | **Missed:** a delivery of one entry | up to +7.2% for a mint, and +18.8% for a release |
 | **Missed:** a refunded single deposit with no reference | +3.9% |
 | **Missed:** a debt together with its payment | up to +30% |
+
+## Why the mint p99 stays at 10 s
+
+A block of Ashgrove makes 18,000 deposits final, and the p99 is the 17,820th. Nine deliveries would have to hold 1,980 each, and they hold 1,860. So the floor is 9.1 s, and the result is one block above it.
+
+| A delivery of 1,980 mints | Gas |
+| --- | --: |
+| Its limit | 16,777,216 |
+| What it would use, at the 8,310 a mint of a run with busy holders | 16,450,000 |
+| What the coordinator would ask for, at 8,806 a mint and 425,000 more | 17,860,000 |
+
+The bound would have to come within 2% of the use, and is 8.6% above it. By the simulation and arithmetic, 230 of the excess for each mint is a busy holder's second mint, which is warm, and could be counted exactly.
+Another 130 is the error of `eth_estimateGas`. About 360 is in the bounds on the Minter's own code, which must also hold for the ends of earlier releases, and so could only be learned from receipts.
+
+It was not built. A batch that runs out of gas loses its block, and mints then count at a new holder's price for a minute, which at this rate breaks P5. With 2% to spare, twenty holders who empty their accounts at an issuer's token would cause that.
+The gain is one second on a figure that is already below the 12 s of releases. A destination that [takes several deliveries a block](filling-blocks.md#mints-where-a-block-takes-several-deliveries) has a floor of 3 s.

@@ -101,3 +101,17 @@ starts a goroutine for it, and the simulation runs it after a random number of s
 In a run of the first 10,000 just before, a shorter branch took confirmations from a delivered entry in 772 seeds, a delivery landed
 in a catch-up block in 1,206, and the monitor had to pause, and did, in 1,067. At that commit requests took no time and replies had no
 limits. [simulated-distance](simulated-distance.md) says how both were added.
+
+## Where the tests' time goes
+
+The package took 22.6 minutes of CPU, most of it in the staged cases at peak. A profile of four of them had 29% in the oracle, which walked a lane back to its start for each lane checkpoint.
+
+| Change | Share of those four before |
+| --- | --: |
+| Each item also points to a far ancestor | 29% |
+| An estimate undoes its transaction in place of copying the state | 6% |
+| A lane's list is copied once for each block, and not for each log | 4% |
+| The collector runs a quarter as often | 10% |
+
+Together they took those four from 69 s to 38 s, and the package to 13.8 minutes, with unchanged fingerprints. Nearly half of the rest is the EVM. A seed with several routes gains little: a third of it is the Reader's `status`, which depends on each block's time.
+A planted bug takes about 10 s to compile and link, and then usually a second or two to find. Trying four at once took six of them from 52 s to 19 s.

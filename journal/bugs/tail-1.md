@@ -17,6 +17,6 @@ Test: go test -C lab ./sim -count 1 -run '^TestReleasesToIndividualsFillSmallBlo
 | 8,000,000 | default | 164 to 173 | 240 to 313 |
 | 8,000,000 | 3,000,000 | 35 to 314 | 302 to 310 |
 
-**What is left** is [tail-1b](tail-1b.md). A block under 6,900,000 still takes one such batch, and is a third full. By arithmetic, smaller batches would spend most of the rest on proof of 256 entries. A smaller checkpoint size helps there.
+Blocks under 6,900,000 were left for [tail-1b](tail-1b.md).
 
 **Cost.** Blocks of 60,000,000 hold about 1% fewer in a backlog. In smaller ones a release takes up to a third more gas while it lasts. Two coordinators in an overload of 30,000,000 had 15 reverts in 12 blocks, and not 1.

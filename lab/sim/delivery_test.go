@@ -219,7 +219,7 @@ func TestReleasesResumeAfterATokenPause(t *testing.T) {
 		}
 		s.run(36, 0)
 		// The leader loses the batches that were in flight when the pause began.
-		if reverts, tip := s.waste(); s.head().books.consumed != s.other().head().books.tip() || tip > gwei || reverts > 12 {
+		if reverts, tip := s.waste(); s.head().books.consumed != s.other().head().books.tip() || tip > gwei+1 || reverts > 12 {
 			t.Errorf("the cursors are at %s, %d batches reverted, and the last tipped %d wei", s.head().books.consumed, reverts, tip)
 		}
 	})

@@ -41,6 +41,7 @@ type node struct {
 	dropsOrphans bool
 	maxCostGwei  uint64 // of one transaction, if not zero
 	isMany       bool   // several nodes behind one name, so that a request may reach one that is behind
+	hidesPool    bool   // Its counts of transactions leave out the mempool.
 
 	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
 	plannedOn *block
@@ -276,7 +277,7 @@ func (n *node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common
 		return 0, err
 	}
 	b := n.blocks[at]
-	receipt := must.Get(n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data, Value: cmp.Or(call.Value, common.Big0).Uint64()}))
+	receipt := must.Get(n.evm.Try(b.Header, b.state, evmtest.Tx{From: call.From, To: *call.To, Data: call.Data, Value: cmp.Or(call.Value, common.Big0).Uint64()}))
 	for call.Gas = receipt.PeakGas; ; {
 		call.Gas = call.Gas * 64 / 63
 		if _, err := n.evm.Call(b.Header, b.state, call); err == nil {
@@ -361,10 +362,10 @@ func (n *node) PendingNonce(_ context.Context, account common.Address) (uint64, 
 		return 0, err
 	}
 	nonce := n.head().state.GetNonce(account)
-	for n.rivalOf(&transaction{from: account, signed: true, nonce: nonce}) >= 0 {
+	for !n.hidesPool && n.rivalOf(&transaction{from: account, signed: true, nonce: nonce}) >= 0 {
 		nonce++
 	}
-	if n.refused != nil {
+	if n.refused != nil && n.refused.from == account {
 		for taken := n.refused.nonce; taken < nonce; taken++ {
 			if !n.remembered[taken] {
 				n.offered[taken] = unknownToSender
@@ -382,7 +383,7 @@ func (n *node) Receipt(_ context.Context, hash common.Hash) (ethrpc.Receipt, err
 	for _, b := range slices.Backward(blocks) {
 		for _, r := range b.receipts {
 			if r.tx.hash == hash {
-				return ethrpc.Receipt{Block: b.Number, BlockHash: b.Hash, Succeeded: r.Err == nil, GasUsed: r.GasUsed}, nil
+				return ethrpc.Receipt{Block: b.Number, BlockHash: b.Hash, Succeeded: r.Err == nil, GasUsed: r.GasUsed, From: r.tx.from}, nil
 			}
 		}
 	}

@@ -74,6 +74,7 @@ type terms struct {
 	tagDistance uint64
 	tagPace     float64
 	feeGwei     uint64 // for each transfer
+	takesMany   bool   // A Minter takes any number of deliveries a block, as a Vault always does.
 	caps
 	limits coordinator.LedgerConfig
 	habits
@@ -108,6 +109,9 @@ func (w *world) drawTerms() (both [2]terms) {
 	defaults := coordinator.DefaultConfig()
 	both[protocol.Ashgrove].limits = w.drawLimits(defaults.Ashgrove, both[protocol.Ashgrove].checkpointSize)
 	both[protocol.Brindle].limits = w.drawLimits(defaults.Brindle.LedgerConfig, both[protocol.Brindle].checkpointSize)
+	if minter := &both[protocol.Brindle]; w.mintsMany {
+		minter.takesMany, minter.blockTicks, minter.blockGas = true, pick(w, 1, 1, 2), pick[uint64](w, 0, 5, 7)*minter.limits.MaxTxGas/2
+	}
 	return both
 }
 
@@ -188,6 +192,7 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), l.w.monitorKey.Address())
 	settings.Confirmations, settings.CheckpointSize, settings.Caps, settings.Timelock = narrow(l.depths), uint32(l.checkpointSize), l.caps, timelock
 	settings.Coordinators = evmtest.Addresses(l.w.coordinatorKeys...)
+	settings.OneDeliveryPerBlock = settings.OneDeliveryPerBlock && !l.takesMany
 	settings.FeesGwei = [...]uint64{l.feeGwei, l.feeGwei, l.feeGwei}
 	for _, other := range l.w.routes {
 		if other != l.w {

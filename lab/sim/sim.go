@@ -40,7 +40,9 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at tick %d: %s", v.K
 type Coverage map[string]int
 
 const (
-	// FirstTagSeed is the first of the seeds in which a ledger is final by a tag.
+	// FirstManySeed is the first of the seeds in which the Minter takes any number of deliveries a block.
+	FirstManySeed = 500_000_000
+	// FirstTagSeed ends those. From it on, a ledger is final by a tag.
 	FirstTagSeed = 1_000_000_000
 	// FirstRoutesSeed ends those. From it on, seeds have several routes, with fast deposits and onward transfers.
 	FirstRoutesSeed = 2_000_000_000
@@ -58,6 +60,8 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 	case seed >= FirstTagSeed:
 		story, w.hasTags = pick(w, tagStories...), true
+	case seed >= FirstManySeed:
+		w.mintsMany = true
 	}
 	return w.play(seed, story)
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,8 +45,18 @@ var wanted = []string{
 	"signer halted", "forgery carried out", "monitor paused both ledgers", "resumed without a cure",
 }
 
+// The runs make far more garbage than they keep.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
 func TestSample(t *testing.T) {
 	search(t, wanted, [2]uint64{sim.FirstTagSeed, min(*sample/6, 40)}, [2]uint64{1, *sample})
+}
+
+func TestSampleOfManyDeliveriesABlock(t *testing.T) {
+	search(t, []string{"minted", "refunded", "batches pipelined", "standby delivered"}, [2]uint64{sim.FirstManySeed, *sample / 6})
 }
 
 func TestSampleOfSeveralRoutes(t *testing.T) {

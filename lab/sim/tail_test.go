@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -62,11 +60,10 @@ func TestABacklogFillsHalfOfAVerySmallBlock(t *testing.T) {
 	if released == 0 || released == backlog {
 		t.Fatalf("%d of %d were released, so no backlog was being worked off", released, backlog)
 	}
-	var found error
 	if fullest < blockGas/2 {
-		found = fmt.Errorf("the fullest block used %d of %d gas, and %d releases still wait", fullest, blockGas, backlog-released)
+		t.Errorf("the fullest block used %d of %d gas, and %d releases still wait", fullest, blockGas, backlog-released)
 	}
-	knownbug.Expect(t, "tail-1b", "releases still wait", found)
+	t.Log(fullest, released)
 }
 
 // A page of lane checkpoints covers 16,384 entries. Until the next, the only stop is the height checkpoint at the backlog's end.

@@ -45,6 +45,7 @@ type world struct {
 	coordinators []*coordinatorHost
 	monitor      *monitorHost
 
+	mintsMany   bool // The Minter takes any number of deliveries a block.
 	hasTags     bool // One ledger or both are final by a tag.
 	isSpreadOut bool // Hosts may be far from their nodes.
 

@@ -94,4 +94,5 @@ type Receipt struct {
 	BlockHash common.Hash
 	Succeeded bool
 	GasUsed   uint64
+	From      common.Address
 }

@@ -202,9 +202,10 @@ func (n *Node) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 		BlockHash common.Hash    `json:"blockHash"`
 		Status    hexutil.Uint64 `json:"status"`
 		GasUsed   hexutil.Uint64 `json:"gasUsed"`
+		From      common.Address `json:"from"`
 	}](ctx, n, receiptMethod, tx)
 	succeeded := uint64(receipt.Status) == types.ReceiptStatusSuccessful
-	return Receipt{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed)}, err
+	return Receipt{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed), receipt.From}, err
 }
 
 // blockByHash names a block as EIP-1898 does.

@@ -56,15 +56,6 @@ func (c *crowd) measure(head ethrpc.Header, delivered uint64, wasTooSmall bool) 
 	c.capacity, c.capacityGas, c.capacityUntil, c.isConfirmed = delivered, head.Gas, head.Number+probation, wasTooSmall
 }
 
-// leastTip returns what a batch must offer, or nil if it can do without winning ties. A batch of mints never can: nothing
-// announces a full block, and the Minter cannot make up for a lost one with two deliveries in the next.
-func (r *Relayer) leastTip() *big.Int {
-	if r.crowd.tip == nil && (r.crowd.median != nil || r.status.HasSlot()) {
-		return new(big.Int)
-	}
-	return r.crowd.tip
-}
-
 func above(tip *big.Int) *big.Int { return new(big.Int).Add(tip, new(big.Int).Rsh(tip, 3)) }
 
 // stayAboveCrowd follows a head that left releases waiting. If it was full, later batches offer more than its median tip.

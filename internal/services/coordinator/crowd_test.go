@@ -29,10 +29,22 @@ func TestACoordinatorStaysAboveACrowdOnlyWhileItLasts(t *testing.T) {
 			w.space, w.crowdTip = 3_600, 0
 			w.run(4*w.blockTime, nil)
 			w.highestTip = 0
-			if w.run(2*w.blockTime, nil); w.highestTip != params.GWei {
+			if w.run(2*w.blockTime, nil); w.highestTip != params.GWei+1 {
 				t.Errorf("in blocks with room, the tip is %d wei", w.highestTip)
 			}
 		})
+	}
+}
+
+// A reorg can put several blocks' deposits back in the mempool, after a head that had room.
+func TestASuddenCrowdAtTheGoingTipTakesNoBlockFromReleases(t *testing.T) {
+	t.Parallel()
+	w := roomyFrom(t, 1, 2*tick)
+	before := w.destination.Status.Consumed().Total()
+	w.crowdTip = params.GWei
+	w.run(w.blockTime, nil)
+	if delivered := w.destination.Status.Consumed().Total() - before; delivered < 1_000 {
+		t.Errorf("the block had %d releases", delivered)
 	}
 }
 

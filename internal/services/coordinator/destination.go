@@ -183,7 +183,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	r.delivered = consumed - min(before.Consumed().Total(), consumed)
 	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
 	r.crowd.observe(head, seen.tips, r.sender.MayHaveSet, r.delivered)
-	r.sender.StayAbove(r.leastTip())
+	r.sender.StayAbove(cmp.Or(r.crowd.tip, new(big.Int))) // Nothing announces a full block, so a batch must always win ties.
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.judgeHolder()
 	r.reconcile(included, areSignaturesVoid, now)

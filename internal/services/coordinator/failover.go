@@ -49,6 +49,7 @@ type failover struct {
 	// them. Before the block waryUntil, it gives way to nobody.
 	share, fullGas, waryUntil uint64
 	firstLook
+	lookout lookout
 	// base is how far the rival should have come by the head, and due how far by the block after it. pace is that block's share.
 	base, due, pace counts
 }

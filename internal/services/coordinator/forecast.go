@@ -29,9 +29,9 @@ type forecast struct {
 	height       uint64 // of the head
 	// served orders the lanes by when each last had a delivery.
 	served counts
-	// gasAhead bounds the gas of our batches that come first in the same block.
-	gasAhead uint64
-	ration   ration
+	// gasAhead bounds the gas of our batches that come first, and gasInBlock is what they will take of the block in which they end.
+	gasAhead, gasInBlock uint64
+	ration               ration
 	// A deposit with a later deadline counts as expired.
 	latestDeadline uint64
 	backlogs       [protocol.Lanes]bridge.Backlog
@@ -58,7 +58,7 @@ func (f forecast) refill(in time.Duration) protocol.Amount {
 // later returns the forecast for a later block, by which time the burst bucket has refilled.
 func (f forecast) later(by time.Duration) forecast {
 	refill := f.refill(by)
-	f.time, f.gasAhead = f.time+uint64(by/time.Second), 0
+	f.time, f.gasAhead, f.gasInBlock = f.time+uint64(by/time.Second), 0, 0
 	// Only lane 0's room shows how much of the reserve has been spent, which the refill must replace first.
 	if f.burst[0] += min(refill, f.caps.Burst-min(f.burst[0], f.caps.Burst)); refill > 0 {
 		for lane := 1; lane < protocol.Lanes; lane++ {

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -23,8 +21,6 @@ const (
 	smallBatch = 16
 	// maxHeadroom bounds the gas that a batch is given beyond its expected need.
 	maxHeadroom = 2_000_000
-	// The batches that a block may end in each ask for one of this many parts of it. See journal/filling-blocks.md.
-	tailParts = 8
 	// maxProofPerEntry is how many entries a batch may carry for each that it consumes, if it could wait for a nearer checkpoint.
 	maxProofPerEntry = 16
 	// These bound what a node's absurd answer can teach.
@@ -87,7 +83,7 @@ func (m *gasModel) observe(b batch, needed uint64, now time.Time) {
 
 func (r *Relayer) configuredLimits() limits {
 	l := limitsOf(r.options.Route.Direction.Destination(), r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
-	if r.head.IsAmsterdam {
+	if l.blockGas = r.head.MaxGas; r.head.IsAmsterdam {
 		l.newSlotGas = amsterdamSlotGas
 	}
 	return l
@@ -108,7 +104,7 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
 	checkpointSize := uint64(r.status.CheckpointSize)
 	if blockGas := r.head.MaxGas; blockGas > 0 { // No fee gets a larger batch included. The limit can sink a little with each block.
-		preferred = min(preferred, blockGas-blockGas/128, p.limits.leftOf(blockGas, f.gasAhead, checkpointSize))
+		preferred = min(preferred, blockGas-blockGas/128, p.limits.room(f, checkpointSize))
 	}
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.
@@ -132,18 +128,6 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 			return nil, 0, err
 		}
 	}
-}
-
-// leftOf returns the gas that a batch should ask of a block, behind others that ask for ahead. A block takes a transaction only if its
-// whole gas limit fits, and payouts to holders use up to two fifths of theirs. So each asks for what the others would then leave,
-// but never for so little that it would be mostly proof.
-func (l limits) leftOf(blockGas, ahead, checkpointSize uint64) uint64 {
-	const proofGas = foldReleaseGas + rowGas + (protocol.ReleaseSize+common.AddressLength)*params.TxDataNonZeroGasEIP2028
-	part := max(blockGas/tailParts, 3*(l.fixedGas+l.extraFixed+checkpointSize*proofGas))
-	if 2*part > blockGas {
-		return blockGas
-	}
-	return max(blockGas-min(ahead/5*2, blockGas), part)
 }
 
 // simulate estimates a batch's gas at the head, and returns the gas limit to send it with. It returns zero if the batch

@@ -46,6 +46,7 @@ type limits struct {
 	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
 	payoutGas             uint64
 	newSlotGas            uint64
+	blockGas              uint64 // zero if a block has no limit
 	ignoresPrices         bool
 }
 

@@ -204,7 +204,8 @@ func (p planner) execute(f forecast, b batch) forecast {
 // behind returns the forecast for the batch that follows one in flight.
 func (p planner) behind(f forecast, b batch) forecast {
 	next := p.execute(f, b)
-	if next.gasAhead += b.cost; !f.ration.applies() {
+	next.gasAhead, next.gasInBlock = f.gasAhead+b.cost, p.limits.pack(f.gasInBlock, b.cost)
+	if !f.ration.applies() {
 		return next
 	}
 	consumed := sum(next.cursors) - sum(f.cursors)

@@ -97,7 +97,7 @@ type Relayer struct {
 	startedAt      time.Time   // when the first head had been read
 	quietSince     time.Time   // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob, droppedJob, datingJob, probeJob job
+	destinationJob, receiptsJob, droppedJob, datingJob, lookoutJob, probeJob job
 	// isSampling means that the prices in the windows may rest on samples.
 	isSampling                           bool
 	appraisalJobs, voidJobs, refusalJobs [protocol.Lanes]job

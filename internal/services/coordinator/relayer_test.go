@@ -185,7 +185,7 @@ func TestBumpsTheFeePastTheMedianTipAtOnce(t *testing.T) {
 	w.expect("0: [1 0 0]")
 	w.destination.Idle(2)
 	w.expect("0: [1 0 0]")
-	if tip := w.destination.Sent[1].GasTipCap().Int64(); tip != 150e9 {
+	if tip := w.destination.Sent[1].GasTipCap().Int64(); tip != 150e9+1 {
 		t.Fatalf("the replacement tips %d wei, want half as much again as the crowd's %d", tip, w.destination.MarketTip)
 	}
 }
@@ -297,7 +297,7 @@ func TestFullBlocksBumpWhatIsPendingAndNothingOverlaps(t *testing.T) {
 	include(2, 4)
 	w.expect("2: [4 0 0]", "3: [1 0 0]")
 	for i, tx := range w.destination.Sent[4:] {
-		if !slices.Equal(tx.Data(), first[2+i].Data()) || tx.GasTipCap().Int64() != 7.5e9 {
+		if !slices.Equal(tx.Data(), first[2+i].Data()) || tx.GasTipCap().Int64() != 7.5e9+1 {
 			t.Errorf("the replacement of batch %d tips %s wei, or has other entries", 2+i, tx.GasTipCap())
 		}
 	}
@@ -309,7 +309,7 @@ func TestOnlyARivalsDeliveryMakesARevertRaiseTheTip(t *testing.T) {
 		cause     func(*world)
 		tip       int64
 	}{
-		"a pause of the Vault":  {protocol.Payouts, func(w *world) { w.destination.Status.Paused = true }, 1e9},
+		"a pause of the Vault":  {protocol.Payouts, func(w *world) { w.destination.Status.Paused = true }, 1e9 + 1},
 		"a pause of the Minter": {protocol.Deposits, func(w *world) { w.destination.Status.Paused = true }, 1e9 + 1},
 		"a smaller batch": {protocol.Deposits, func(w *world) {
 			w.destination.Consume(w.source.Outbox(1))

@@ -32,10 +32,16 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	if r.isKeepingUp && r.head.Number < r.failover.crowdedUntil {
 		slack += r.blockTime()
 	}
+	if r.mintsMany() && r.head.IsFull() && r.delivered > 0 { // A lane's new work goes behind the batches in flight.
+		slack += blocksInFlight * min(r.blockTime(), sendAhead)
+	}
 	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
 		slack += secondThoughts
 	}
 	r.failover.check(r.clock.local(r.head), sum(planned)-sum(f.cursors), now, slack+r.clock.rounding())
+	if !r.failover.active {
+		r.lookoutJob.step(now, r.options.Background, func() read { return r.lookOut(ctx, sum(planned), now) })
+	}
 	// The rival may have stopped because the inbox refuses every batch.
 	if r.failover.active {
 		r.simulateNext = true
@@ -71,7 +77,7 @@ func (r *Relayer) rehearse(p planner, f forecast, now time.Time) counts {
 		return r.rehearsal.reach
 	}
 	limited := r.withinFlightLimit(p)
-	for count, gas := 0, uint64(0); r.hasRoomInFlight(count, gas) && (count == 0 || !r.status.HasSlot()); count++ {
+	for count, gas := 0, uint64(0); count == 0 || r.isOwedInOneBlock(count, gas); count++ {
 		next, _, _ := r.nextBatch(limited, f, now)
 		if next == nil {
 			break
@@ -80,6 +86,18 @@ func (r *Relayer) rehearse(p planner, f forecast, now time.Time) counts {
 	}
 	r.rehearsal = rehearsal{from, f.cursors}
 	return f.cursors
+}
+
+// mintsMany reports whether the destination is a Minter that takes any number of deliveries a block.
+func (r *Relayer) mintsMany() bool {
+	return r.options.Route.Direction == protocol.Deposits && !r.status.HasSlot()
+}
+
+// isOwedInOneBlock reports whether a rival is held to another batch in the next block, behind that many with that much gas.
+// Of mints it is held to half a block. Others' transactions may take the rest, and under EIP-1559 no lasting traffic needs more.
+func (r *Relayer) isOwedInOneBlock(batches int, gas uint64) bool {
+	isHalfSpent := r.mintsMany() && r.head.MaxGas > 0 && gas >= r.head.MaxGas/2
+	return !r.status.HasSlot() && !isHalfSpent && r.hasRoomInFlight(batches, gas)
 }
 
 // cappedLanes returns the lanes that the head's deliveries took about as far as the caps allowed.

@@ -64,9 +64,15 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 	if r.simulateNext || r.sendErr != nil || r.head.IsFull() || blockTime < 3*sendAhead || slices.Min(r.arrivals[:]) < leastHeld {
 		return false
 	}
-	opens := due.Add(min(lateness, 0) - sendAhead - 2*trip)
+	return now.Before(r.sendingOpens(now))
+}
+
+// sendingOpens returns when the gathering for the next block ends.
+func (r *Relayer) sendingOpens(now time.Time) time.Time {
+	due := time.Unix(int64(r.head.Time), 0).Add(r.blockTime())
+	opens := due.Add(min(slices.Min(r.clock.lateness[:]), 0) - sendAhead - 2*slices.Max(r.roundTrips[:]))
 	if signedAt := r.timing.signedAt; signedAt.Before(opens) && now.Sub(signedAt) < flowGap {
-		opens = opens.Add(sendAhead / 2) // The next checkpoint is about to come.
+		return opens.Add(sendAhead / 2) // The next checkpoint is about to come.
 	}
-	return now.Before(opens)
+	return opens
 }
