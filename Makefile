@@ -3,7 +3,7 @@
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway sim-filler fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
 .PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors test-deploy
-.PHONY: contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
+.PHONY: contracts build-contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
 GOVULNCHECK_VERSION := v1.11.0
@@ -69,7 +69,7 @@ test-extra: tools
 	@scripts/run-tiers "test-race-go test-race-lab test-deploy" "planted planted-contracts" test-chaos
 
 # The targets of each group share their build folders, so they must not run side by side.
-contracts: check-bindings check-sdk-types lint-contracts test-contracts
+contracts: build-contracts check-bindings check-sdk-types lint-contracts test-contracts
 typescript: check-web lint-ts test-sdk-errors
 
 test-go: tools
@@ -119,6 +119,10 @@ test-deploy: tools sdk .tools/umoci .tools/deploy
 
 test-sdk-errors: sdk
 	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/fees.test.ts sdk/test/lanes.test.ts
+
+# The contracts and their tests compile side by side.
+build-contracts: $(NPM)
+	scripts/forge build --quiet
 
 test-contracts: $(NPM)
 	scripts/forge test

@@ -72,7 +72,7 @@ A fee therefore adds 8,186 to a packed burn. The Minter first checks that each o
 | *Not kept:* a holder's slot that needs no hash | 81 a pair |
 | *Not built:* a log without the owner | 370 in the prototype |
 
-That left a new bridge at 21,653. A trace of each opcode then showed about 1,500 gas of loops in a pair, and these took 165 of it. None changes a format or removes a check.
+That left a new bridge at 21,653. A trace of each opcode then showed about 1,500 gas of loops in a pair, and these took 165 of it, each by that trace. None changes a format or removes a check.
 
 | Change | Gas |
 | --- | --: |
@@ -83,7 +83,7 @@ That left a new bridge at 21,653. A trace of each opcode then showed about 1,500
 | The queueing loop has one branch and one comparison | 14 |
 | A delivery reuses each chunk's memory, and looks for dead ends six at a time | 15 |
 
-The compiler's use of the stack decides as much as the source. Three orderings of the token's loop, with the same operations, cost 15, 30 and 46 gas more than the one that was kept.
+The compiler's use of the stack decides as much as the source. Three other forms of the token's loop cost 15, 30 and 46 gas more than the one that was kept.
 The three rows that were not built or kept each had a price: a guard, the token's layout, or a second decoder in every reader.
 
 ## Fills

@@ -9,11 +9,33 @@ import {Tally} from "../../src/interfaces/Types.sol";
 import {vm} from "../support/Vm.sol";
 import {Admin} from "./Admin.sol";
 
+interface Environment {
+    function envOr(string calldata name, string calldata byDefault) external view returns (string memory);
+}
+
 /// @notice P1 to P4, the custodians' books and the move, checked after every step of random runs that must then drain.
 /// With three stolen keys, P1 and P2 are asked of the genuine transfers, and P3 allows for the loot until a cure.
 /// `scripts/mutate --bugs` shows that each can fail.
 abstract contract Promises is Admin {
-    function invariantP1DepositIsMintedOrRefundedOnce() public view {
+    /// @dev With a planted bug, the one promise that is checked after each step.
+    bytes32 private immutable ONLY = bytes32(bytes(Environment(address(vm)).envOr("ONLY_PROMISE", "")));
+
+    /// @dev Forge plays the same runs again for each invariant, so all are one.
+    function invariantEveryPromiseIsKept() public view virtual {
+        if (isChecked("P1")) assertP1DepositIsMintedOrRefundedOnce();
+        if (isChecked("P2")) assertP2BurnIsReleasedOnceToItsRecipient();
+        if (isChecked("P3")) assertP3BackingCoversSupply();
+        if (isChecked("P4")) assertP4ThiefMovesNothingOrAtMostTheCap();
+        if (isChecked("Books")) assertBooksChangeOnlyByTransfersAndCures();
+        if (isChecked("Move")) assertMoveChangesOnlyTheEnds();
+        if (isChecked("Rules")) assertRulesOfDeliveryAreFollowed();
+    }
+
+    function isChecked(bytes32 name) internal view returns (bool) {
+        return ONLY == 0 || ONLY == name;
+    }
+
+    function assertP1DepositIsMintedOrRefundedOnce() internal view {
         assertKept("P1");
         for (uint256 i; i < USERS; i++) {
             vm.assertEq(backed.balanceOf(user(i)), accounts[user(i)].tokens, "P1: a holder has the wrong balance");
@@ -21,7 +43,7 @@ abstract contract Promises is Admin {
         assertOutboxes("P1: an outbox differs from what was sent and refunded");
     }
 
-    function invariantP2BurnIsReleasedOnceToItsRecipient() public view {
+    function assertP2BurnIsReleasedOnceToItsRecipient() internal view {
         assertKept("P2");
         for (uint256 i; i < USERS; i++) {
             vm.assertEq(dollar.balanceOf(user(i)), accounts[user(i)].dollars, "P2: a recipient has the wrong balance");
@@ -30,7 +52,7 @@ abstract contract Promises is Admin {
         vm.assertEq(escrow.totalOwed(), owed, "P2: the debts do not add up");
     }
 
-    function invariantP3BackingCoversSupply() public view {
+    function assertP3BackingCoversSupply() internal view {
         vm.assertEq(backed.totalSupply(), supply, "P3: the supply is wrong");
         vm.assertEq(dollar.balanceOf(address(escrow)), held, "P3: the Escrow has the wrong balance");
         if (!windingDown) {
@@ -43,7 +65,7 @@ abstract contract Promises is Admin {
         vm.assertGe(escrow.booked(), escrow.shareOf(claims()), "P3: what is booked does not cover the claims");
     }
 
-    function invariantP4ThiefMovesNothingOrAtMostTheCap() public view {
+    function assertP4ThiefMovesNothingOrAtMostTheCap() internal view {
         assertKept("P4");
         if (stolenKeys() < 3) {
             uint256 moved = reached["forged mint"] + reached["forged skip"] + reached["forged payout"];
@@ -61,7 +83,7 @@ abstract contract Promises is Admin {
         }
     }
 
-    function invariantBooksChangeOnlyByTransfersAndCures() public view {
+    function assertBooksChangeOnlyByTransfersAndCures() internal view {
         assertKept("Books");
         vm.assertEq(escrow.booked(), booked < 0 ? 0 : SafeCast.toUint256(booked), "Books: wrong dollars are booked");
         vm.assertTrue(escrow.isSound() == isSound(), "Books: the Escrow misstates whether it is sound");
@@ -73,7 +95,7 @@ abstract contract Promises is Admin {
         }
     }
 
-    function invariantMoveChangesOnlyTheEnds() public view {
+    function assertMoveChangesOnlyTheEnds() internal view {
         assertKept("Move");
         assertOutboxes("Move: an end does not continue its ledger's lanes");
         for (uint256 side; side < 2; side++) {
@@ -86,7 +108,7 @@ abstract contract Promises is Admin {
         }
     }
 
-    function invariantRulesOfDeliveryAreFollowed() public view {
+    function assertRulesOfDeliveryAreFollowed() internal view {
         assertKept("Rules");
         for (uint256 i; i < 6; i++) {
             Tally memory cursor = endOf(i / 3).inbox().cursor(uint8(i % 3));
@@ -125,13 +147,13 @@ abstract contract Promises is Admin {
     }
 
     function assertAllKept() internal view override {
-        invariantP1DepositIsMintedOrRefundedOnce();
-        invariantP2BurnIsReleasedOnceToItsRecipient();
-        invariantP3BackingCoversSupply();
-        invariantP4ThiefMovesNothingOrAtMostTheCap();
-        invariantBooksChangeOnlyByTransfersAndCures();
-        invariantMoveChangesOnlyTheEnds();
-        invariantRulesOfDeliveryAreFollowed();
+        assertP1DepositIsMintedOrRefundedOnce();
+        assertP2BurnIsReleasedOnceToItsRecipient();
+        assertP3BackingCoversSupply();
+        assertP4ThiefMovesNothingOrAtMostTheCap();
+        assertBooksChangeOnlyByTransfersAndCures();
+        assertMoveChangesOnlyTheEnds();
+        assertRulesOfDeliveryAreFollowed();
         assertKept("WindDown");
     }
 
@@ -214,13 +236,18 @@ contract WindDownTest is Promises {
         recover(true);
     }
 
-    function invariantWindDownPaysOneRatio() public view {
+    function invariantEveryPromiseIsKept() public view override {
+        super.invariantEveryPromiseIsKept();
+        if (isChecked("WindDown")) assertWindDownPaysOneRatio();
+    }
+
+    function assertWindDownPaysOneRatio() private view {
         assertKept("WindDown");
         IEscrow.Ratio memory ratio = escrow.ratio();
         vm.assertEq(ratio.assets, windingDown ? sharedAssets : 0, "WindDown: the wrong assets are shared");
         vm.assertEq(ratio.claims, windingDown ? sharedClaims : 0, "WindDown: the wrong claims share them");
-        invariantP2BurnIsReleasedOnceToItsRecipient();
-        invariantP3BackingCoversSupply();
+        assertP2BurnIsReleasedOnceToItsRecipient();
+        assertP3BackingCoversSupply();
     }
 
     function afterInvariant() public override {
