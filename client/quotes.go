@@ -42,8 +42,9 @@ const (
 	ReferenceUsed    = sending.ReferenceUsed
 	WindingDown      = sending.WindingDown
 	Retired          = sending.Retired
-	Unsupported      = sending.Unsupported // The route's contracts lack a feature that the order needs.
-	CannotGoOn       = sending.CannotGoOn  // The route that an onward transfer names would not take it.
+	Unsupported      = sending.Unsupported  // The route's contracts lack a feature that the order needs.
+	CannotGoOn       = sending.CannotGoOn   // The route that an onward transfer names would not take it.
+	OnwardPaused     = sending.OnwardPaused // That route is paused, or not open yet.
 	RowPaid          = sending.RowPaid
 )
 

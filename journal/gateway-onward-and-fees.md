@@ -22,6 +22,9 @@ Each visit of a batch looked at the last ledger for itself, and waited up to 3 s
 or 150 s of waiting a second, against 16 visitors that the route's plain payments need too. That is arithmetic, and was not measured.
 So one look serves all visits for 500 ms, a failed one for 5 s, and batches with an onward member in a block have visitors of their own.
 
+A payment of the treasury first failed if its second route was only paused. The gateway's simulation called that a payment lost to another route's trouble, and it now waits as `onward_paused`.
+So does an order. It first gave way to its sender's later numbers, which a pause of seconds could then end for good. It keeps its place, which delays only that sender, and a cancellation frees it.
+
 A failed look is no news about the payment. It keeps its status and gets the reason `route`, since going back from `delivered` to `sent` would be an event that says something false.
 
 ## When an end counts in a statement

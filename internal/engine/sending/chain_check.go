@@ -26,8 +26,9 @@ const (
 	Unreadable       Obstacle = "ledger_unreachable" // The nodes do not say whether its text is used.
 	WindingDown      Obstacle = "winding_down"
 	Retired          Obstacle = "route_retired"
-	Unsupported      Obstacle = "unsupported"  // The route's contracts lack a feature that the order needs.
-	CannotGoOn       Obstacle = "cannot_go_on" // The route that an onward transfer names would not take it.
+	Unsupported      Obstacle = "unsupported"   // The route's contracts lack a feature that the order needs.
+	CannotGoOn       Obstacle = "cannot_go_on"  // The route that an onward transfer names would not take it.
+	OnwardPaused     Obstacle = "onward_paused" // That route is paused, or not open yet.
 	RowPaid          Obstacle = "row_paid"
 	FundsShort       Obstacle = "insufficient_funds"
 	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded, or an issuer's token has no room for it.

@@ -18,6 +18,7 @@ type secondLeg struct {
 	state reading.LedgerState
 	// refusal is why nothing can go on by that route, and doubt why that is not known.
 	refusal, doubt error
+	isPaused       bool // and that is the refusal
 }
 
 // readSecondLegs asks no destination, so a dead one holds up no order that goes elsewhere.
@@ -63,7 +64,7 @@ func (c *Client) readSecondLeg(ctx context.Context, home *reading.View, name str
 	case next.DepositsClosed || leg.state.WindingDown:
 		leg.refusal = fmt.Errorf("the route %s takes no more deposits, so the transfer could not go on", last.Name)
 	case leg.state.Paused || leg.state.InPhase() != bridge.Open:
-		leg.refusal = fmt.Errorf("the route %s is paused or not open yet, so the transfer could not go on", last.Name)
+		leg.refusal, leg.isPaused = fmt.Errorf("the route %s is paused or not open yet, so the transfer could not go on", last.Name), true
 	}
 	return leg
 }
@@ -74,6 +75,8 @@ func (c *conditions) checkOnward(from common.Address, order Order) (Obstacle, er
 	switch {
 	case leg.doubt != nil:
 		return Unreadable, reading.Refuse("%w whether the transfer could go on by the route %s: %s", reading.ErrCannotTell, order.Onward, leg.doubt.Error())
+	case leg.isPaused:
+		return OnwardPaused, reading.Refuse("%w", leg.refusal)
 	case leg.refusal != nil:
 		return CannotGoOn, reading.Refuse("%w", leg.refusal)
 	case !c.features.OnwardOpen:

@@ -24,6 +24,7 @@ const stops = [
   'winding_down',
   'unsupported',
   'cannot_go_on',
+  'onward_paused',
   'order_refused',
   'order_expired',
 ]

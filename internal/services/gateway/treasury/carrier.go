@@ -149,6 +149,9 @@ func (c *carrier) orderFor(p *store.Payment) client.Order {
 // EndPlan implements dispatch.Reserver.
 func (c *carrier) EndPlan() { c.chain.EndPlan() }
 
+// passing has the obstacles that a payment waits out.
+var passing = []sending.Obstacle{sending.FundsShort, sending.CapsFull, sending.Unreadable, sending.OnwardPaused}
+
 // setAside deals with a payment that cannot be sent.
 func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Payment, verdict client.Verdict, final uint64) {
 	var until time.Time
@@ -160,7 +163,7 @@ func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Paym
 			plan.Dry = append(plan.Dry, p.Seq)
 		}
 		return
-	case verdict.Obstacle == sending.FundsShort, verdict.Obstacle == sending.CapsFull, verdict.Obstacle == sending.Unreadable, use != nil && !use.Final, verdict.Payer.Block > final:
+	case slices.Contains(passing, verdict.Obstacle), use != nil && !use.Final, verdict.Payer.Block > final:
 		until = deferral(p)
 	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), queue == store.Instant):
 		made := store.Batch{Queue: queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
