@@ -260,17 +260,23 @@ func TestTheOwnersMistakesNameTheirField(t *testing.T) {
 
 func TestAFullQueueRefusesOnlyTheAccountThatFillsIt(t *testing.T) {
 	f := newFixture(t, withAccounts, func(o *Options) { o.MaxQueue, o.SendRate = time.Minute, 1 })
-	var flood []payments.Keyed
-	for i := range 60 {
-		flood = append(flood, payments.Keyed{IdempotencyKey: fmt.Sprint(i), Request: toBob(1)})
-	}
-	must.Get(f.as("rival").CreateMany(t.Context(), flood))
-	for _, key := range []string{"first", "second"} {
-		must.NoError(t, f.Refresh(t.Context()))
-		f.wantRefusal("the flood", f.send("rival", create, key, textOf(toBob(1))), payments.QueueFull, "")
-		if answer := f.send("all", create, key, textOf(toBob(1))); answer.Code != http.StatusOK {
-			t.Errorf("another account got %s", answer.Body)
+	submissions := make([]store.Submission, 100)
+	for i := range submissions {
+		submissions[i].Key, submissions[i].Account = fmt.Sprint(i), "rival"
+		if i < 20 {
+			submissions[i].Account = "" // That is over an even share.
+		} else if i < 30 {
+			submissions[i].Account = fmt.Sprint("small-", i)
 		}
+	}
+	must.Get(f.Store.Accept(t.Context(), submissions))
+	for _, key := range []string{"among the arrivals", "in the pages"} {
+		must.NoError(t, f.Refresh(t.Context()))
+		f.wantRefusal(key, f.send("rival", create, key, textOf(toBob(1))), payments.QueueFull, "")
+		if answer := f.send("all", create, key, textOf(toBob(1))); answer.Code != http.StatusOK {
+			t.Errorf("%s, another account got %s", key, answer.Body)
+		}
+		f.send("all", "GET /v1/payments", "", "")
 	}
 }
 

@@ -128,9 +128,9 @@ func (s *Server) routeOf(request payments.Request) (*Route, *refusal) {
 	return s.route(request.Route)
 }
 
-// checkRoom refuses a payment whose queue is too long or has stopped, unless its account has less than its share of that queue.
+// checkRoom refuses a payment whose queue is too long or has stopped, unless that is mostly the doing of other accounts.
 func (s *Server) checkRoom(r *Route, account string, queue store.Queue, now time.Time) *refusal {
-	if s.queueExceeds(r, s.MaxQueue, queue, now) && r.Backlog().Queues[queue].HasItsShare(account, int64(s.MaxQueue.Seconds()*float64(s.SendRate))) {
+	if s.queueExceeds(r, s.MaxQueue, queue, now) && r.Backlog().Queues[queue].IsFilledBy(account, int64(s.MaxQueue.Seconds()*float64(s.SendRate))) {
 		return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
 			queue, s.MaxQueue, cmp.Or(r.Backlog().Queues[queue].Waiting.Message, "payments arrive faster than they leave"))
 	}

@@ -134,10 +134,16 @@ func (t *session) seqsInTurn(queue Queue, count int) (seqs []int64, _ error) {
 	return seqs[:min(len(seqs), count)], err
 }
 
-// HasItsShare reports whether an account has an even share of the queued payments, or of some most, among the accounts that have any.
-func (b QueueBacklog) HasItsShare(account string, most int64) bool {
+// IsFilledBy reports whether an account has at least half as many queued payments as any other. Once the queue has several times the
+// most that it should, an even share is enough.
+func (b QueueBacklog) IsFilledBy(account string, most int64) bool {
 	if b.byAccount == nil {
 		return account == ""
 	}
-	return b.byAccount[accountMark(account)]*int64(len(b.byAccount)) >= min(b.Queued-b.Deferred, most)
+	var largest int64
+	for _, count := range b.byAccount {
+		largest = max(largest, count)
+	}
+	own, all := b.byAccount[accountMark(account)], b.Queued-b.Deferred
+	return 2*own >= largest || all >= 4*most && own*int64(len(b.byAccount)) >= all
 }
