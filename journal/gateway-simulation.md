@@ -127,3 +127,25 @@ The first 500 seeds on [the state machine](payment-machine.md) gave one stall, [
 The stories never reached [gatewaysim-8](bugs/gatewaysim-8.md), which needs a refusal that is lifted between a batch and its finality. The judge would report it as `paid twice`, even though it is now listed.
 
 With the narrower judge and the fixes of gatewaysim-6 to -8, seeds 2,300 to 2,799 gave one failure: seed 2549 stalled, as [gatewaysim-10](bugs/gatewaysim-10.md), which is older and open.
+
+## Accounts, fees, onward payments and final refusals
+
+Most seeds have two or three accounts, which number their keys alike. An account that reads or cancels another's payment must get `payment_unknown`, and its lists and events must have only its own.
+Each account has a second API key with a small limit. A key that has been refused must never be shown as a payment, through either API key or after any loss. [open-5c](bugs/open-5c.md) is planted to show that this rule bites.
+Orders carry fees, which the treasury's books must show exactly, in the plain, full and packed forms. The accounts are those of the config file: the owner's operations, and accounts' own prices, are not simulated.
+
+Two routes now share their home ledger, and payouts and orders go on from one destination to the other. That found [gatewaysim-11](bugs/gatewaysim-11.md).
+The stories with too deep a reorg keep a home ledger for each route, so they have no onward payments. Nor has the story with a broken route, and no onward payment is refunded.
+
+### What a seed costs
+
+| Change | Effect |
+| --- | --- |
+| Each seed draws a least interval for the gateway's polling: none in one seed of twelve, and else 0.3 to 0.9 s | The loops fell from 58% of a profile to 30%. Timings that need fast polling are now rarer |
+| The company polls less often the more keys it has | Not measured alone |
+| A cache of read-only queries in the driver | Not built. The profile promised about a fifth, and it would have had to keep snapshots exact |
+
+The rest is flat: SQLite has about a quarter, and the state's JSON and the EVM a tenth each. The new features took back much of the gain. On a machine with a load of 80 to 100, 171 seeds took 4.6 s of a core each.
+Four seeds of the old simulation had taken 7.3 s each there, at a load of 44, which is too few to compare. So 10,000 seeds still need about 13 hours of one core.
+
+The planted bugs share one build, and each starts at a seed that showed it. All eight took 108 s on four threads. The sample plays 18 seeds in place of 40, and goes on until it has reached every wanted state.
