@@ -7,6 +7,6 @@ Test: go test -C lab ./sim/gatewaysim -run TestSample
 
 **Cause.** The check before sending gave a pause the same obstacle as a route that is retired or not connected.
 
-**Fix.** A pause has an obstacle of its own. The payment stays queued as `paused`, as it does for a pause of its own route, and holds up no other.
+**Fix.** A pause has an obstacle of its own. The payment stays queued as `onward_paused`, as it does for a pause of its own route. An order also keeps its place in its window.
 
 **Test.** Seed 12 showed it at 969c0578, and passes with the fix. A later change can move it to other seeds.
