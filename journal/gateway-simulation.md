@@ -137,6 +137,9 @@ Orders carry fees, which the treasury's books must show exactly, in the plain, f
 Two routes now share their home ledger, and payouts and orders go on from one destination to the other. That found [gatewaysim-11](bugs/gatewaysim-11.md).
 The stories with too deep a reorg keep a home ledger for each route, so they have no onward payments. Nor has the story with a broken route, and no onward payment is refunded.
 
+**One rule of the judge was narrowed.** With a shared home ledger, 3 of about 35 runs with a broken route stalled. A payout with a text waited on the sound route, since the dead destination may have paid that text.
+That is a limit in the manual, and the price of paying a text once across routes. The old runs never met it, because their clients knew no other route. Such a payment now need not end before the route is mended, and must end afterwards. No one else has checked this change yet.
+
 ### What a seed costs
 
 | Change | Effect |

@@ -3,7 +3,7 @@ Test: go test -C lab ./sim/gatewaysim -run TestSample
 
 # A pause of its last route failed an onward payment for good
 
-**Found by** [the gateway's simulation](../gateway-simulation.md), in 2 of about 300 seeds, before any release carried onward payments. The route that the payment was to reach was paused for some seconds, and the payment ended as `failed`.
+**Found by** [the gateway's simulation](../gateway-simulation.md), in 3 of about 350 seeds, before any release carried onward payments. The route that the payment was to reach was paused for some seconds, and the payment ended as `failed`.
 
 **Cause.** The check before sending gave a pause the same obstacle as a route that is retired or not connected.
 
