@@ -74,7 +74,7 @@ Foundry has no state gas, so `Parking`'s mutants were also run against `lab/gas`
 A later run removed 138 guards of `Filling`, `Offering`, `Spooling`, `OnwardBurns`, `OnwardDeposits`, `Module`, `Lots`, `SignedBurns`, `Claims` and `Shares`, and of the lines of `Mints` and `Delivery` that had changed. Four went unnoticed, and each now has a test.
 Two mattered: without one a fast deposit spent the daily cap by its header's hash, and without the other it would have been refunded from 26 hours after a move.
 
-**Not run:** `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Wire` and `Words`.
+A last run removed 202 guards of `Outbox`, `Controls`, `Settings`, `Vault`, `Minter`, `Burning`, `Fills` and `TokenLoops`. One went unnoticed, and it only saves gas. `Wire` and `Words` have none that the tool can remove.
 The tool removes nothing inside assembly, so it says nothing of the loops.
 
 One run was thrown away. After a filtered build through a wrapper that compiles in parallel, `forge test` ran 80 tests in place of about 680 and said nothing, so even the check of signatures seemed to be spare.
