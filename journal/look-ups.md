@@ -29,3 +29,8 @@ It was measured only with the file in memory.
 
 No part is large any more. Of a read by address, SQLite's own work is 44%, the driver and `database/sql` about 25%, and unpacking runs 17%. It makes about 25 queries: three searches, and a run and a delivery for each transfer.
 The target needs a user's page in one or two queries, so the postings would have to hold the entry and its delivery. That roughly doubles the disk, and each delivery would rewrite a posting. It was not built.
+
+## The whole benchmark
+
+`lookups load` ran for 24 s at 3,000 a second, with all its streams and five times peak, on cores that another load test shared. The new code answered every look-up, with a p50 of 49 ms and a p99 of 865 ms, 3.1 cores and a resident size of 4.5 GB.
+The code before, in the next run, fell 30 s behind and failed 5,126. One run each on shared cores shows neither a gain nor a rate that holds.

@@ -48,3 +48,22 @@ The first guess was that later calls took an earlier one's allowance. They could
 and one call approved again when enough for 14 batches was allowed and 4 were left. At a new block, the batches in it have lowered the allowance, and still count as in flight until
 their calls have read the logs. The last approver has no logs to read. It therefore looked first, found the allowance short, and spent its turn on another approval.
 The median may be 5 s worse for this, though the old code also gave 20 s in a run of one minute.
+
+## The SDK's single calls, again
+
+**The floor.** The 1,800 deposits need four of Ashgrove's blocks, so 48 s, which Go reaches. The burns need three of Brindle's, but the SDK has one thread. It must make 5,400 signatures and at least 7,200 requests, an estimate and a send for each call.
+In the profile those took 5.5 s and about 20 s on a crowded machine, so perhaps 12 s on a quiet one, over HTTP. Go's 5 s is therefore out of reach while each call is its own transaction. Go also has a WebSocket in this benchmark, and the SDK has not.
+Putting concurrent calls into one batch would reach it, and was rejected: a caller is promised a transaction with its one transfer.
+
+Each row is one run of `trestle-lab sending --duration 0 --clients sdk` on a machine with five times as much work as cores, so trust the requests most and the times least. The first row is slower than the tables above, partly because each deposit now hashes 100 lots to look for a dropped fill.
+
+| Code | Node requests | CPU | Deposits: median, worst | Burns |
+| --- | --: | --: | --- | --- |
+| Before | 25,407 | 113 s | 123 s, 200 s | 113 s, 181 s |
+| Calls that got a block by one reply share their reads of it, and ask about their references and recipients together. 1,024 are under way, not 256, and a lot is encoded once. Profiled | 9,376 | 81 s | 70 s, 105 s | 45 s, 57 s |
+| And they yield every 50 ms | 9,929 | 63 s | 61 s, 82 s | 18 s, 42 s |
+
+The changes of the second row were not timed apart. **The target, to be as fast as Go, is missed.**
+
+Sharing alone broke a test of 2,000 calls. One reply woke a thousand of them, which then computed for over 30 s without a turn of the event loop, and an answered request timed out. That is why they now yield.
+The largest part left is the 100 hashes of each deposit, with 15 s of the 81. A view that tried the fees on the node would remove them.

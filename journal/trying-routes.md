@@ -27,3 +27,6 @@ The explanation said that the filler is repaid "if the deposit is made again", w
 A label inside `Transfer` was rejected, since it would be lost in JSON or repeat in every row. So the commands and the API put it in as they write, and `Transfer.Explain` alone still gives the last ledger's name.
 
 **A test that had been loosened** took anything but 200 from a dead route, even a broken connection. The manual promises 503, and the test asks for that again.
+
+**Since then,** two of these have become tests. `TestARouteIsAddedAndAnotherRetiredUnderLoad` follows the manual while Brindle carries 100 transfers a second each way, with 1 s blocks. Every service is restarted in turn, and the slowest of 13,000 transfers took 4.1 s from its sending.
+`TestAnOnwardTransferIsGivenBackAfterItsHour` moves three anvils' clocks on by the hour, and the coordinator then pays the transfer back. `make demo` also finished its tour on two busy cores, in 95 s.

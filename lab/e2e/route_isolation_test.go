@@ -112,7 +112,9 @@ func TestSlowLyingAndFloodingRoutesCostTheMonitorAndTheAPILittle(t *testing.T) {
 				visitors.Go(func() {
 					getPage(visiting, fmt.Sprintf("%s/routes/%s/v1/quote?direction=deposits&amount=5&recipient=0x%040x", replica.URL(), name, rand.Uint64()))
 				})
-				visitors.Go(func() { getPage(visiting, fmt.Sprintf("%s/routes/%s/v1/transactions/0x%064x", replica.URL(), name, rand.Uint64())) })
+				visitors.Go(func() {
+					getPage(visiting, fmt.Sprintf("%s/routes/%s/v1/transactions/0x%064x", replica.URL(), name, rand.Uint64()))
+				})
 			}
 		})
 	}

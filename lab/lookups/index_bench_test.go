@@ -38,7 +38,9 @@ func BenchmarkReads(b *testing.B) {
 		}},
 		{"transaction", func(s *index.Snapshot, t index.Sent) (index.Page, error) { return s.ByTx(t.Tx, index.Bookmark{}, 25) }},
 		{"ref", func(s *index.Snapshot, t index.Sent) (index.Page, error) { return list(s, index.Labelled(t.Ref)) }},
-		{"address", func(s *index.Snapshot, t index.Sent) (index.Page, error) { return list(s, index.Involving(t.Recipient)) }},
+		{"address", func(s *index.Snapshot, t index.Sent) (index.Page, error) {
+			return list(s, index.Involving(t.Recipient))
+		}},
 	} {
 		b.Run(kind.name, func(b *testing.B) {
 			began := ownCPU()

@@ -32,7 +32,7 @@ func (f *fixture) plan(text string) string {
 		explain, args := "EXPLAIN QUERY PLAN "+f.store.db.Adapt(text), make([]any, count)
 		if f.store.db.IsPostgres {
 			// Its planner would rightly scan tables this small. Forbidden to, it still does if it has no other way.
-			_, err := t.tx.ExecContext(t.ctx, "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan; PREPARE asked AS " + text)
+			_, err := t.tx.ExecContext(t.ctx, "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan; PREPARE asked AS "+text)
 			if err != nil {
 				return err
 			}
