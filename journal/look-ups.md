@@ -33,4 +33,4 @@ The target needs a user's page in one or two queries, so the postings would have
 ## The whole benchmark
 
 `lookups load` ran for 24 s at 3,000 a second, with all its streams and five times peak, on cores that another load test shared. The new code answered every look-up, with a p50 of 49 ms and a p99 of 865 ms, 3.1 cores and a resident size of 4.5 GB.
-The code before, in the next run, fell 30 s behind and failed 5,126. One run each on shared cores shows neither a gain nor a rate that holds.
+The code before fell 30 s behind at that rate, and the new code 10 s at 5,000, until a time limit cut both runs short. One run each on shared cores shows neither a gain nor a rate that holds.
