@@ -73,7 +73,7 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 			DROP TABLE gateway_routes; DROP TABLE gateway_receipts; DROP TABLE gateway_arrivals; DROP TABLE gateway_holds; DROP TABLE gateway_last_events; DROP TABLE gateway_spending;
 			DROP TABLE gateway_webhooks; DROP TABLE gateway_feeds; ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
 			ALTER TABLE gateway_events DROP COLUMN accounts; ALTER TABLE gateway_events DROP COLUMN ordinal; DROP TABLE gateway_account_events;
-			DROP TABLE gateway_index_log; DROP TABLE gateway_index_manifests; DROP TABLE gateway_index_blocks; DROP TABLE gateway_announced; DROP TABLE IF EXISTS gateway_losses;
+			DROP TABLE gateway_index_log; DROP TABLE gateway_index_manifests; DROP TABLE gateway_index_blocks; DROP TABLE gateway_announced; DROP TABLE gateway_losses; DROP TABLE gateway_directory; DROP TABLE gateway_directory_log;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Logged', '$.Leases') AS BLOB)`))
 		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
