@@ -187,6 +187,9 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	if r.isStepBack(head, now) {
+		head = r.head
+	}
 	r.announced = head.Number
 	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head, now) })
 	r.probeJob.step(now, r.options.Background, func() read { return r.probeMajority(ctx, now) })

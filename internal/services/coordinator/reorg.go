@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
@@ -13,6 +14,12 @@ const aftermath = 3
 // isReorg reports whether a new head takes the place of the last one, or follows a block that has.
 func (r *Relayer) isReorg(head ethrpc.Header) bool {
 	return r.nonce != nil && head.Parent != r.head.Hash && (head.Number == r.head.Number || head.Number == r.head.Number+1)
+}
+
+// isStepBack reports whether a head is only the last one's parent, to which the nodes' vote returns while the slower ones
+// execute a block full of mints. Taken for a reorg, it would undo every batch in flight. If it lasts, it is one.
+func (r *Relayer) isStepBack(head ethrpc.Header, now time.Time) bool {
+	return r.mintsMany() && r.nonce != nil && head.Hash == r.head.Parent && now.Sub(r.destinationJob.ended) < secondThoughts
 }
 
 // expectCrowd follows a reorg. That has made releases late already, so they do not wait to be left out before they offer more.
