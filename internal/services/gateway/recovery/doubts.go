@@ -226,8 +226,9 @@ func (e *evidence) about(one store.Doubted, shown map[int64][]payments.Progress,
 // checkEnds leaves a checkpoint after the cuts, by which a reorg that drops them is noticed.
 func (c Config) checkEnds(ctx context.Context) error {
 	tracker := c.Client.NewTracker()
-	if err := errors.Join(tracker.Advance(ctx, protocol.Ashgrove), tracker.Advance(ctx, protocol.Brindle)); err != nil {
-		return err
+	unread := errors.Join(tracker.Advance(ctx, protocol.Ashgrove), tracker.Advance(ctx, protocol.Brindle)) // A ledger that has halted since its cut still has a view.
+	if err := dispatch.Recheck(ctx, c.Client, tracker, c.Store); err != nil {
+		return errors.Join(unread, err)
 	}
-	return dispatch.Recheck(ctx, c.Client, tracker, c.Store)
+	return nil
 }

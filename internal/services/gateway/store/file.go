@@ -71,17 +71,20 @@ func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error)
 		return nil, "", err
 	}
 	isAlone, err := f.inUse.TryLock()
-	if err == nil && isAlone {
-		if doubt, err = f.inspect(true); err == nil {
-			err = cmp.Or(f.needChecksums(ctx, doubt, true), f.inUse.Unlock())
-		}
-	}
-	if err == nil {
+	if err == nil && !isAlone {
 		_, err = f.inUse.TryRLockContext(ctx, 10*time.Millisecond)
 	}
-	if err == nil && !isAlone {
-		if doubt, err = f.inspect(false); err == nil {
-			err = f.needChecksums(ctx, doubt, false)
+	if err == nil {
+		err = f.reopen() // Whoever had the lock may have replaced the file.
+	}
+	if err == nil {
+		if doubt, err = f.inspect(isAlone); err == nil {
+			err = f.needChecksums(ctx, doubt, isAlone)
+		}
+	}
+	if err == nil && isAlone {
+		if err = f.inUse.Unlock(); err == nil {
+			_, err = f.inUse.TryRLockContext(ctx, 10*time.Millisecond)
 		}
 	}
 	if err != nil {
@@ -103,6 +106,16 @@ func (f *file) needChecksums(ctx context.Context, doubt string, isAlone bool) er
 	}
 	if err := database.AddChecksums(ctx, f.path); err != nil {
 		return fmt.Errorf("copy its file, to give each page a checksum: %w", err)
+	}
+	return f.reopen()
+}
+
+// reopen moves the handle to a file that has taken the place of its own.
+func (f *file) reopen() error {
+	own, ownErr := f.handle.Stat()
+	named, err := os.Stat(f.path)
+	if err = cmp.Or(ownErr, err); err != nil || os.SameFile(own, named) {
+		return err
 	}
 	replaced, err := os.Open(f.path)
 	if err != nil {
