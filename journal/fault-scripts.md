@@ -33,3 +33,27 @@ No fault showed. Two scripts broke as they stand, each on a deliberate change, a
 | guard-5 to guard-9, ops-6, record-1 to record-3 | They belong to another test |
 | stress-1 to stress-4 | They need heavy load, and the machine had no room |
 | attest-1 to attest-8, gate-11, ops-4 | No time. Of these, attest-1, attest-2, attest-6, gate-11 and ops-4 did not exit 0 at 47ddc915 either, as their entries in bugs/ explain |
+
+## Again, after the gateway's last fixes
+
+Each ran once, one at a time, at a load of 45 to 100, with no control. The first two rows ran at 41c4f6d2, and the others at f0966e8e, which is before managed accounts and prices.
+
+| Scripts | Exit |
+| --- | --- |
+| field-1, -5, -6 and -10, open-1, -2, -6 and -7, user-1 and -2 | 0 |
+| pay-1, pay-3 to -7, pay-9 to -13, pay-16 to -18 | 0, as they stand |
+| field-3, -8 and -9, open-3 and -4 | 0 |
+| gate-2 to -10, guard-1 to -4, guard-7 to -9, ops-1 to -3, ops-5, world-1 to -5 | 0 |
+| pay-2, pay-8, pay-14 | 2, 1 and 1 as they stand, and 0 adapted |
+| gate-1, gate-11 | 0 adapted, and not run as they stand |
+| pay-15 | **2, also adapted** |
+
+| Script | The change | Why it is as strict |
+| --- | --- | --- |
+| pay-2, gate-1 | The instant payment with a text must be refused | The text must still be paid exactly once |
+| pay-8 | The daily cap is 400,000 in place of 500,000 | A row now lives for 26 hours, so under the old cap no row would be refunded. Under this one each batch alone fits, both together do not, and the run locks nothing |
+| pay-14 | The file has the column `direction` | Nothing else changed, and all 500 rows are sent |
+| gate-11 | It waits for 410 in place of 404, and repeats the reference under a new key | The old key is now answered without the ledger, so only a new one reaches the pruned logs |
+
+pay-15 uses the flag `--earlier-payer`, which is gone. Two copies, one without it and one with the column `earlier_payer`, both broke at the script's first run through the gateway, so it has no verdict.
+ops-6 broke because the folder that it ran in was no git repository. Not run: stress-1 to -4, record-1 to -3 and guard-5, which need load; guard-6 and ops-4, which broke at 47ddc915 too; and attest, check, deliver, govern and read, for lack of time.
