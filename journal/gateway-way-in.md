@@ -99,7 +99,7 @@ On a busy machine, with two cores for each replica, single runs had reached only
 
 ### The other targets, on a busy machine
 
-These were not repeated on the idle machine. Each figure is **one run on a shared machine**, whose load was 25 to 115 on 32 cores, so all are rough. The changes were not timed apart.
+[Later runs](gateway-index.md#measured) repeat some of these on an idle machine. Each figure is **one run on a shared machine**, whose load was 25 to 115 on 32 cores, so all are rough. The changes were not timed apart.
 The first row had all cores, with two for each replica. The others had four cores for everything, with the ledgers and the load. The webhooks and the old snapshot are **misses**.
 
 | | 47ddc915 | Now | Target |

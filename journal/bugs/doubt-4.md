@@ -33,3 +33,4 @@ A bound alone was the first idea for orders too. It misses a reorg that comes be
 So when the check reads that a batch gave back a payment which has since been given up, and no block is on record, it asks the ledger whether that reference was paid under that tag.
 
 **What an upgrade cannot mend.** If that batch has been pruned, or is over 100,000 commits old, the check has nothing to ask by. The runbook says to look those payments up. An order whose reference was used before the nodes' oldest logs counts as unpaid.
+A second reader found that an earlier form of this argument overlooked the stored batch, which led to the check above.
