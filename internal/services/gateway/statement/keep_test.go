@@ -66,14 +66,12 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 		c.Kill()
 		c.Halt(protocol.Brindle, true) // Its lanes differ by only three blocks.
 		old := must.Get(database.Open(filepath.Join(c.folder, "gateway.db"), database.Options{ChecksPages: true}))
-		must.Get(old.Writer.ExecContext(c.t.Context(), `DROP TABLE gateway_entries; DROP TABLE gateway_costs; DROP TABLE gateway_holdings; DROP TABLE gateway_aside;
-			DROP TABLE gateway_aside_subjects; DROP TABLE gateway_old_keys; DROP TABLE gateway_notes; DROP TABLE gateway_debts; DROP TABLE gateway_refusals; DROP TABLE gateway_lost_orphans;
-			DROP TABLE gateway_doubts; DROP TABLE gateway_returns; DROP TABLE gateway_spare_keys; DROP TABLE gateway_checkpoints; DROP TABLE gateway_keys; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
-			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); DROP TABLE gateway_chains; DROP TABLE gateway_unwitnessed; DROP TABLE gateway_unnoted_refusals;
-			DROP TABLE gateway_routes; DROP TABLE gateway_receipts; DROP TABLE gateway_arrivals; DROP TABLE gateway_holds; DROP TABLE gateway_last_events; DROP TABLE gateway_spending;
-			DROP TABLE gateway_webhooks; DROP TABLE gateway_feeds; ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
-			ALTER TABLE gateway_events DROP COLUMN accounts; ALTER TABLE gateway_events DROP COLUMN ordinal; DROP TABLE gateway_account_events;
-			DROP TABLE gateway_index_log; DROP TABLE gateway_index_manifests; DROP TABLE gateway_index_blocks; DROP TABLE gateway_announced; DROP TABLE gateway_losses; DROP TABLE gateway_directory; DROP TABLE gateway_directory_log;
+		var dropLater string
+		must.NoError(c.t, old.Reader.QueryRowContext(c.t.Context(), `SELECT group_concat('DROP TABLE ' || name, ';') FROM sqlite_schema WHERE type = 'table'
+			AND substr(name, 9) NOT IN ('state', 'payments', 'pages', 'verdicts', 'batches', 'progress', 'found', 'events')`).Scan(&dropLater))
+		must.Get(old.Writer.ExecContext(c.t.Context(), dropLater+`; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
+			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
+			ALTER TABLE gateway_events DROP COLUMN accounts; ALTER TABLE gateway_events DROP COLUMN ordinal;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Logged', '$.Leases') AS BLOB)`))
 		old.Close()
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
