@@ -24,6 +24,7 @@ A request is judged again after its body has come, since that may take ten secon
 The secret is instead an HMAC of a stored salt under the owner's secret, which a repeat can compute and a reader of the database cannot.
 
 **After a recovery.** A route counts its losses, and the list is unconfirmed while their sum is not the one that the owner last confirmed. It counts when a route goes stale, too, because the other routes may go on.
+The price is that one stale route holds the keys on all of them, until the owner confirms.
 A change is followed by a link on the ledger, as an acceptance is, so a restore that loses only a revocation is noticed.
 Holding the keys of every gateway would have added a step to 47ddc915's runbook, for a gateway that has nobody who could take it. So one that never had an owner is spared.
 
@@ -55,3 +56,16 @@ Turns in the queue are not enough. The ledger runs batches in the order of seali
 
 Only the last was built. Its cost is that one large account beside a partner gets half of each block, which is EIP-1559's target. The gas is estimated, and the bound holds while the estimate is over half of the truth.
 Deferred payments are still taken in the order in which they fall due, whoever has them.
+
+## Runs of `account-flood`
+
+Ashgrove's blocks have 3,000,000 gas, which is about 110 deposits a second. One account sends 1,200 a second, and 99 others send 25 between them. Times are the others' p99s.
+
+| A full queue refuses | Traffic | To be accepted | To a block | The worst account, to a block |
+| --- | --- | --- | --- | --- |
+| the accounts with an even share of it | 2 min, usual finality | **9.49 s** | 12.52 s | 13.50 s |
+| **those with half as much as the largest** | 1 min, two confirmations | 0.056 s | 13.91 s | 14.49 s |
+
+An even share was a wrong guess: ordinary accounts are uneven too, and the larger ones got 429 before each block. In the first run, the blocks after the first used about 1,660,000 gas.
+Each row is one run. With blocks 12 s apart, a limit of 14 s leaves little slack, and why the second run came nearer to it was not found out.
+The scenario floods only deposits, and sets `max_queue` to 20 s so that it drains soon. No run was made without the bound on what is in flight.

@@ -55,7 +55,8 @@ func TestTheOwnerManagesAPartnerThroughARestore(t *testing.T) {
 		for got := 0; got != want || !heard.Load(); time.Sleep(100 * time.Millisecond) {
 			asking := must.Get(http.NewRequestWithContext(w.ctx, http.MethodGet, urls[1]+"/v1/account", http.NoBody))
 			asking.Header.Set("Authorization", "Bearer "+secret)
-			answer := must.Get(http.DefaultClient.Do(asking))
+			answer, err := http.DefaultClient.Do(asking)
+			w.must(err)
 			got = answer.StatusCode
 			answer.Body.Close()
 		}
