@@ -62,6 +62,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [bids-in-blocks-with-room](bids-in-blocks-with-room.md) | While blocks have room, no sender tips over 16 times the going rate. Under a throttle, the top price fell from 354 to 0.029 gwei. |
 | [carrying-onward](carrying-onward.md) | Coordinators find onward transfers from the ledger alone, and forward them with a key of their own. |
 | [filler](filler.md) | A filler counts what it has at risk from the ledgers, and so needs no disk. |
+| [watching-the-mempool](watching-the-mempool.md) | A standby counts the leader's pending transactions, so a leader that stops costs releases no block. |
 
 ## The monitor, the audit and repairs
 
@@ -96,6 +97,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [takeover](takeover.md) | A takeover of version 1 reads the old audit's report, and replaces every service in place except the monitors, which overlap. |
 | [admin-review](admin-review.md) | Ten faults were fixed. In one, a stolen admin could stop its own replacement for good. |
 | [network-file](network-file.md) | A network file lists deployment files by name, and each service runs its old core once for each route. |
+| [something-to-deploy](something-to-deploy.md) | A release has an image, charts and Compose files, which the real tools check with no container engine. |
 
 ## The clients and the web app
 
@@ -136,6 +138,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [statements-review](statements-review.md) | One invented fee change could stall the indexer for good, and an export that was cut off could look whole over HTTP/1.0. Both are fixed. |
 | [one-gatherer](one-gatherer.md) | The client and the API collect a transfer's facts with one piece of code. |
 | [following-fills-and-legs](following-fills-and-legs.md) | Fills and second legs have ends of their own, so that no old receiver credits a wrong sum. |
+| [look-ups](look-ups.md) | Mapping the index and keeping connections save two fifths of a read. The target of 8,000 a second is still missed. |
 
 ## The gateway
 
@@ -166,6 +169,10 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [payment-machine](payment-machine.md) | A payment's whole life is one pure function. |
 | [gateway-way-in](gateway-way-in.md) | Payments are accepted without a lock, and each route has its own tables. |
 | [screening](screening.md) | A hook can hold a payment and decide later, so the gateway no longer guesses which payments hang it. |
+| [accounts](accounts.md) | Where accounts live, what leaked between them, and how they share a ledger. |
+| [gateway-index](gateway-index.md) | One index serves the search, and shows when a row is missing. |
+| [gateway-onward-and-fees](gateway-onward-and-fees.md) | One payment follows both legs of an onward transfer, and its fee is read from the ledger. |
+| [gateway-under-load](gateway-under-load.md) | Busy senders rely on nonces, and new orders get a share of each block that falls as the base fee rises. |
 
 ## Speed and capacity
 
