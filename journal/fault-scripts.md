@@ -44,16 +44,16 @@ Each ran once, one at a time, at a load of 45 to 100, with no control. The first
 | pay-1, pay-3 to -7, pay-9 to -13, pay-16 to -18 | 0, as they stand |
 | field-3, -8 and -9, open-3 and -4 | 0 |
 | gate-2 to -10, guard-1 to -4, guard-7 to -9, ops-1 to -3, ops-5, world-1 to -5 | 0 |
-| pay-2, pay-8, pay-14 | 2, 1 and 1 as they stand, and 0 adapted |
+| pay-2, pay-8, pay-14, pay-15 | 2, 1, 1 and 2 as they stand, and 0 adapted |
 | gate-1, gate-11 | 0 adapted, and not run as they stand |
-| pay-15 | **2, also adapted** |
+| attest-3, attest-4 | 0 |
 
 | Script | The change | Why it is as strict |
 | --- | --- | --- |
 | pay-2, gate-1 | The instant payment with a text must be refused | The text must still be paid exactly once |
 | pay-8 | The daily cap is 400,000 in place of 500,000 | A row now lives for 26 hours, so under the old cap no row would be refunded. Under this one each batch alone fits, both together do not, and the run locks nothing |
 | pay-14 | The file has the column `direction` | Nothing else changed, and all 500 rows are sent |
+| pay-15 | The column `earlier_payer` takes the place of the flag, and the first payer cancels the row that it hands over | The run is still interrupted and repeated, and now both balances must be exact too |
 | gate-11 | It waits for 410 in place of 404, and repeats the reference under a new key | The old key is now answered without the ledger, so only a new one reaches the pruned logs |
 
-pay-15 uses the flag `--earlier-payer`, which is gone. Two copies, one without it and one with the column `earlier_payer`, both broke at the script's first run through the gateway, so it has no verdict.
-ops-6 broke because the folder that it ran in was no git repository. Not run: stress-1 to -4, record-1 to -3 and guard-5, which need load; guard-6 and ops-4, which broke at 47ddc915 too; and attest, check, deliver, govern and read, for lack of time.
+ops-6 broke because the folder that it ran in was no git repository. Not run: stress-1 to -4, record-1 to -3 and guard-5, which need load; guard-6 and ops-4, which broke at 47ddc915 too; and the rest of attest, check, deliver, govern and read, for lack of time.

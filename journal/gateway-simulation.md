@@ -152,3 +152,5 @@ The rest is flat: SQLite has about a quarter, and the state's JSON and the EVM a
 Four seeds of the old simulation had taken 7.3 s each there, at a load of 44, which is too few to compare. So 10,000 seeds still need about 13 hours of one core.
 
 The planted bugs share one build, and each starts at a seed that showed it. All eight took 108 s on four threads. The sample plays 18 seeds in place of 40, and goes on until it has reached every wanted state.
+
+At c299bcc7, 212 seeds ran, and one failed: [gatewaysim-12](bugs/gatewaysim-12.md), which is open. No commit has had 10,000.
