@@ -39,7 +39,10 @@ The simulation, which had never had such a Minter, showed two faults.
 
 On real processes, with half the rate and half the gas in a block, the three together took the mint p99 from 7.78 s to 3.37 s, and the wasted gas from 0.7% to none. That is one run each, on cores that other work used too.
 
-**Slow nodes.** In a whole `many-updates`, the coordinator gave up its batches in flight a dozen times with no rival or reorg. In the one case that we traced, the leading validator was two blocks ahead of the others, which took over a second for each.
+**The whole `many-updates` missed,** with 31.2 s in the mints' worst minute, at a load average of about 100 on 32 cores. The first twelve blocks of its backlog were full, but came 1.4 s apart. The nodes then fell 4 s behind, and the coordinators lost about ten blocks.
+A quiet machine has not been tried. Short runs of `five-peaks` side by side on that machine both failed, with mint p99s of 73.6 s for 47ddc915 and 79.4 s now, and say nothing of either.
+
+**Slow nodes.** In that run, the coordinator gave up its batches in flight a dozen times with no rival or reorg. In the one case that we traced, the leading validator was two blocks ahead of the others, which took over a second for each.
 The nodes' vote then seems to return to the last head's parent, which looked like a reorg. The coordinator now waits 3 s before it believes such a step back. That has a test, and has not been measured under load.
 
 Equal batches of an eighth of a block were the other option. By arithmetic they stop at 53,000,000, since the eighth no longer fits.

@@ -21,6 +21,8 @@ A rival that is never seen is judged by blocks, as before. A stranger who shows 
 | At 50 releases a second, 0, 5 or 9 s into the block | 24 s | 12 s |
 | At 2 a second, 0 or 6 s into the block | 23 s or 17 s | 12 s |
 
+On real processes, a short `real-peak` whose leader was killed had 14.1 s in the worst minute of releases, in one run on an overloaded machine. The standby took over by its count.
+
 ## What went wrong
 
 - The first version raised a false alarm after every reorg. The rival replaces its orphaned batches, so its count does not grow. A reorg now starts the sightings anew.
