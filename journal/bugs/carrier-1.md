@@ -20,3 +20,4 @@ The judge now wants that of every transfer that was held before the hour, and wa
 **A wrong guess.** The first fix for the first row waited for the logs only after a call's receipt. The seed still failed, because its carrier had given the call up for lost, and it had run all the same.
 
 **A second reading** accepts both changes to the simulation. go-ethereum's cap is on the fee alone. The least size of a transaction is now a rule of the config file, so a smaller one is no longer a valid case.
+It accepts the judge's change too: every transfer that was held before the hour must still end, and the Forwarder refuses to give a later one back.
