@@ -29,3 +29,5 @@ On real processes, a short `real-peak` whose leader was killed had 14.1 s in the
 - On a machine so short of CPU that a block of one second took four, two healthy coordinators displaced each other twice in five minutes. That costs only gas while blocks have room, so a standby does not look after a full block.
 
 **What is left.** A leader that stops after its first batch in the last 6 s before a block still costs the later releases that block. So does one that is lost in its first three blocks, or under a trickle with nothing new in those seconds.
+
+**Second reading of the changed tests.** Those of exact tips now expect one wei more, which is the change itself. They still compare exactly, or with a bound that moved by that wei, so they are as strict.

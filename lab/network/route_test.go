@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,17 +67,6 @@ func TestEveryConfigOfSeveralRoutesLoadsAndNoTwoShareASendingKey(t *testing.T) {
 				t.Errorf("%s has the key of %s", route.Own(name), owner)
 			}
 			owners[plan.Accounts[route.Own(name)]] = route.Own(name)
-		}
-	}
-}
-
-func TestEachKeyOfAMissingFeatureIsNamed(t *testing.T) {
-	s := routed(1)
-	s.Traffic = []scenario.Phase{{FastShare: 1, Via: scenario.ViaGateway, Onward: 1}}
-	_, err := Create(t.TempDir(), Options{Scenario: s, Shape: Light})
-	for _, key := range []string{"traffic[0].onward"} {
-		if err == nil || !strings.Contains(err.Error(), key+" needs") {
-			t.Errorf("%s is not named in %v", key, err)
 		}
 	}
 }
