@@ -29,7 +29,7 @@ With the modules, `make contracts` took 16 minutes of CI, and `make planted-cont
 | `make contracts` builds the contracts and the tests side by side | one after the other | not timed apart |
 | The seven invariants of `Promises.t.sol` are one. Forge had played the same runs for each, and a planted bug still gets only its own promise after each step | 448 s of CPU | 105 s |
 | A guard is switched off in the bytecode, and the suites that caught its neighbours run first | up to 11 compilations for each | 202 guards in 31 minutes of CPU |
-| A planted bug's run ends at the first breach, begins with three stolen keys, and has a compiler that is warm | not timed apart | 8 bugs in 7 minutes of CPU, most of it the run without one |
+| A planted bug's run ends at the first breach, begins with three stolen keys, and has a compiler that is warm | not timed apart | The 52 bugs of those promises and two of the token were all caught, in 20 minutes of CPU |
 
 The switch is a comparison of the call's length with a mark of 32 bytes, since a pure function can read nothing else. A modifier cannot be switched, so it is still cut out and compiled.
 A guard that survives still costs every unit test, about 100 s.
