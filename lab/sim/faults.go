@@ -192,7 +192,10 @@ var lastingFaults = []fault{
 	{"base fee stays high", func(w *world) func() { w.anyLedger().baseFee = 5 * gwei; return nil }},
 	{"tips stay high", func(w *world) func() {
 		l := w.anyLedger()
-		l.minTip, l.showsTips = 2*gwei, true
+		l.minTip = 2 * gwei
+		for _, view := range l.views { // A ledger's nodes know its prices, whichever route they serve.
+			view.showsTips = true
+		}
 		return nil
 	}},
 	{"two signers' nodes stay bad", func(w *world) func() {

@@ -51,6 +51,8 @@ type ledger struct {
 	tagged     uint64
 	tagStalled bool
 
+	// isFlooded means that another route has sent it more onward transfers than it may be able to mint within P5.
+	isFlooded bool
 	// mistimed are the blocks since the last delivery in which a batch reverted because of the block's time.
 	mistimed []*block
 }
@@ -337,11 +339,22 @@ func (l *ledger) view(b *block, to common.Address, input []byte) ([]byte, error)
 	if output, found := known[key]; found {
 		return output, nil
 	}
-	output, err := l.evm.Call(b.Header, b.state, ethereum.CallMsg{To: &to, Data: input})
+	output, err := l.answer(b, to, input)
 	if err == nil {
 		known[key] = output
 	}
 	return output, err
+}
+
+// answer cuts the Reader's status out of its status and books. Nearly every block is asked for both, and each took a fifth of a run.
+func (l *ledger) answer(b *block, to common.Address, input []byte) ([]byte, error) {
+	if to == l.Reader && bytes.Equal(input, bridge.Reader.PackStatus(l.Inbox)) {
+		if both, err := l.view(b, to, bridge.Reader.PackStatusAndBooks(l.Inbox)); err == nil && len(both) > 0 {
+			status := both[new(big.Int).SetBytes(both[:common.HashLength]).Uint64():] // The books have a fixed size, and come before it.
+			return slices.Concat(common.Hash{31: common.HashLength}.Bytes(), status), nil
+		}
+	}
+	return l.evm.Call(b.Header, b.state, ethereum.CallMsg{To: &to, Data: input})
 }
 
 // read calls a contract at the head, given a binding's Pack and Unpack pair.

@@ -151,8 +151,8 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 				next, fits := l.waiting(lane)
 				if !fits || l.status().Paused || consumed < delivered[l.Side][lane] { // A reorg of the destination starts the clock again.
 					*excused = w.ticks
-				} else if waited := w.ticks - max(next.finalAt, *excused, start); waited > l.patience() {
-					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, waited, l.Side)
+				} else if since := max(next.finalAt, *excused, start); w.ticks-since > l.patience()+l.timeFlooded(since) {
+					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, w.ticks-since, l.Side)
 				}
 				if held, fits := l.waiting(2); consumed > delivered[l.Side][lane] && held != nil && !fits {
 					w.reached("lane overtook a backlog")
@@ -161,6 +161,20 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 			}
 		}
 	}
+}
+
+// timeFlooded is for a Minter to which another route has sent a flood. It returns the time, after a tick, of the blocks whose one
+// delivery had no gas left for another checkpoint. No coordinator with those limits could have put that time to better use.
+func (l *ledger) timeFlooded(since int) (ticks int) {
+	isFull := func(r receipt) bool {
+		return r.tx.signed && r.delivered(l) && r.tx.gas+l.checkpointSize*l.limits.GasPerEntry > l.limits.MaxTxGas
+	}
+	for _, b := range l.history {
+		if l.isFlooded && b.tick > since && slices.ContainsFunc(tip(b.blocks).receipts, isFull) {
+			ticks += l.blockTicks
+		}
+	}
+	return ticks
 }
 
 func (w *world) endFaults() {

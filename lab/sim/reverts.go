@@ -78,7 +78,7 @@ type changes struct {
 // had been shown, and the chain shows an event since then that causes exactly this error.
 func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	p, name := o.plans[r.tx.hash], errorName(r.Err)
-	c, before := l.changesSince(p, in, r.tx)
+	c := l.changesSince(p, in, r.tx)
 
 	// A coordinator plans for the caps' room in the next block, whose time it estimates from the last blocks.
 	var err error
@@ -96,8 +96,8 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	c.sentByClock = p.isByClock && c.planned.Consumed().Total() < o.plans[p.ahead[len(p.ahead)-1].hash].final
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	if r.tx.isClaim() {
-		// The caps cannot be read at a time before their last spending.
-		before.Time = max(uint64(int64(in.Time)-c.delay), l.blocks[in.Parent].Time)
+		// The caps cannot be read at a time before their last spending, so all of the block runs at the planned time.
+		before := l.replayUpTo(r.tx, in, max(uint64(int64(in.Time)-c.delay), l.blocks[in.Parent].Time))
 		c.claimed, c.cameTooLate = r.tx.claimedLane(), c.delay > 0 && l.apply(before.Header, before.state, r.tx).Err == nil
 	}
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
@@ -268,21 +268,18 @@ func when(condition bool, cause string) string {
 	return ""
 }
 
-// changesSince reads the chain from a plan's view up to the batch, which is in block in. It also returns the ledger just before the batch.
-func (l *ledger) changesSince(p plan, in *block, batch *transaction) (changes, *block) {
+// changesSince reads the chain from a plan's view up to the batch, which is in block in.
+func (l *ledger) changesSince(p plan, in *block, batch *transaction) changes {
 	var c changes
 	fork := p.view
 	for !isOn(l.chain()[:in.Number], fork) {
 		fork, c.reorged = l.blocks[fork.Parent], true
 	}
-	before, landed := l.scratch(l.chain()[in.Number-1], in.Header), 0
+	before, landed := l.replayUpTo(batch, in, in.Time), 0
 	for _, b := range l.chain()[fork.Number+1 : in.Number+1] {
 		for _, r := range b.receipts {
 			if r.tx == batch {
 				break
-			}
-			if b == in {
-				l.apply(before.Header, before.state, r.tx)
 			}
 			if r.Err == nil && r.tx.isClaim() && r.tx.from != batch.from {
 				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.claimedLane() == batch.claimedLane()
@@ -300,7 +297,20 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (changes, *
 	}
 	c.found, c.pipelineBroken = l.statusAt(before), landed < len(p.ahead)
 	c.tokenPaused, c.hadTurn = l.isTokenPaused(before), l.turnOf(batch.from, p.view) > 0
-	return c, before
+	return c
+}
+
+// replayUpTo returns the ledger as a transaction would have found it, if its block had had that timestamp. What reverted
+// is left out, since it cannot have been the cause of anything.
+func (l *ledger) replayUpTo(tx *transaction, in *block, timestamp uint64) *block {
+	b := l.scratch(l.blocks[in.Parent], in.Header)
+	b.Time = timestamp
+	for _, r := range in.receipts[:slices.IndexFunc(in.receipts, func(r receipt) bool { return r.tx == tx })] {
+		if r.Err == nil {
+			l.apply(b.Header, b.state, r.tx)
+		}
+	}
+	return b
 }
 
 // rehearse runs a plan in the block after its view, or in a block for each batch if the inbox takes only one.

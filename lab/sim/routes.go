@@ -210,6 +210,9 @@ func (w *world) playBrokenRoute() {
 		for range 40 {
 			l.submit(broken.onwardBurn(5))
 		}
+		for _, route := range w.routes {
+			route.ledgers[protocol.Brindle].isFlooded = route != broken
+		}
 	}
 	broken.otherRoute().runPromptly(60, []int{0, 1, 2}, func() { watch.tick(broken) })
 	if broken.endFaults(); broken.oracle.undermined {
