@@ -50,7 +50,7 @@ type Options struct {
 	// Key must send nothing else on the home ledger. Without one, the Carrier only watches.
 	Key    keys.Key
 	Limits coordinator.LedgerConfig
-	// MaxVaultFee is the most wei to pay a second Vault for each transfer that a call offers it. Nil sets no limit.
+	// MaxVaultFee is the most wei to pay a second Vault for each transfer that a call offers it, besides its mark. Nil sets no limit.
 	MaxVaultFee *big.Int
 	Standby     bool
 	Patience    time.Duration

@@ -191,6 +191,24 @@ func TestTheSecondVaultsFeeIsPaidUpToTheLimit(t *testing.T) {
 	}
 }
 
+func TestARepairsMarkDoesNotTakeAFeeOverTheLimit(t *testing.T) {
+	w := newWorld(t, nil)
+	second := w.routes[1].Ashgrove
+	w.timelocked(1, second.Bridge, bridge.Endpoint.PackSetTerms(bindings.Terms{Minimum: common.Big1, FeesGwei: [3]uint64{1_000, 1_000, 1_000}, FeeRecipient: carol}))
+	w.asAdmin(second.Bridge, bridge.Endpoint.PackPause())
+	status := must.Get(w.routes[1].Status(protocol.Ashgrove))
+	w.timelocked(1, second.Inbox, bindings.NewInbox().PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, status)))
+	w.timelocked(1, second.Bridge, bridge.Endpoint.PackMarkFees())
+	w.asAdmin(second.Bridge, bridge.Endpoint.PackResume(status.LastPause.Id, 0))
+	w.burn(toCedar, carol, 5)
+	w.deliver()
+	w.run(3)
+	w.expect(5, 0)
+	if paid := w.home.Tip().State.GetBalance(second.Bridge).Uint64(); paid != 5*(1_000*params.GWei+1) {
+		t.Errorf("the Vault was paid %d wei", paid)
+	}
+}
+
 func TestALaneWhoseFeeIsTooHighHoldsUpNoOther(t *testing.T) {
 	w := newWorld(t, nil)
 	terms := bindings.Terms{Minimum: common.Big1, FeesGwei: [3]uint64{1, 1_000_000, 1_000_000}, FeeRecipient: carol}

@@ -49,7 +49,7 @@ func (c *Carrier) simulate(ctx context.Context, planned call) trial {
 	if revert, _ := errors.AsType[bridge.Revert](t.err); revert.Name == "WrongFee" && len(revert.Values) == 2 {
 		t.fee, _ = revert.Values[1].(*big.Int)
 		// SECURITY: the second route names the fee, and could keep all that it is sent.
-		if most := c.options.MaxVaultFee; most != nil && t.fee.Cmp(new(big.Int).Mul(most, big.NewInt(int64(t.size())))) > 0 {
+		if !c.mayPay(t.fee, t.size()) {
 			t.err = feeError{t.fee, t.size()}
 			return t
 		}
@@ -59,6 +59,16 @@ func (c *Carrier) simulate(ctx context.Context, planned call) trial {
 		t.unpayable, t.err = c.findUnpayable(ctx, planned)
 	}
 	return t
+}
+
+// mayPay reports whether a Vault's fee for some transfers is within the limit, which leaves out the wei that repairs have added.
+func (c *Carrier) mayPay(fee *big.Int, transfers int) bool {
+	const largestMark = 1<<24 - 1
+	if c.options.MaxVaultFee == nil {
+		return true
+	}
+	each := new(big.Int).Add(c.options.MaxVaultFee, big.NewInt(largestMark))
+	return fee.Cmp(each.Mul(each, big.NewInt(int64(transfers)))) <= 0
 }
 
 type feeError struct {
