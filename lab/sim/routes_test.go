@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/big"
 	"slices"
 	"testing"
@@ -58,7 +59,7 @@ func TestOnlyFullBlocksExcuseAFloodedMinter(t *testing.T) {
 					}
 				})
 			})
-			if violation, _ := err.(*Violation); (err != nil) != c.isLate || (err != nil && violation.Kind != late) {
+			if violation, _ := errors.AsType[*Violation](err); (err != nil) != c.isLate || (err != nil && violation.Kind != late) {
 				t.Errorf("the judge says: %v", err)
 			}
 		})
