@@ -194,6 +194,13 @@ func (w *world) deepReorg() func() {
 			}
 		}
 	}
+	// A deposit below the fork keeps its number, and so its guard.
+	blocks, fork := maps.Collect(w.deposited()), w.home.chain.Tip().Number-uint64(depth)
+	for recipient, p := range w.payments {
+		if block, isDeposited := blocks[recipient]; !isDeposited || block > fork {
+			p.unguarded = slices.Collect(maps.Values(p.signed))
+		}
+	}
 	w.home.reorg(depth, func(tx evmtest.Tx) []evmtest.Tx {
 		switch w.between(1, 4) {
 		case 1:
@@ -204,9 +211,6 @@ func (w *world) deepReorg() func() {
 		}
 		return []evmtest.Tx{tx}
 	})
-	for _, p := range w.payments {
-		p.unguarded = slices.Collect(maps.Values(p.signed))
-	}
 	return func() {
 		w.bridge.OnBoth(bridge.Endpoint.PackPause())
 		w.settle()
