@@ -36,7 +36,7 @@ func describeFast(q *client.FastQuote) string {
 	if q.Offered > 0 {
 		lately = fmt.Sprintf("Fillers have paid %d of the last %d like it", q.Filled, q.Offered)
 	}
-	return fmt.Sprintf("A filler keeps %s, and the recipient gets %s. If nobody fills it, %s arrives in about %s.\n%s, so expect to wait about %s after its block.\n",
+	return fmt.Sprintf("A filler keeps %s, and the recipient gets %s. If nobody fills it, %s arrives in about %s.\n%s. Expect to wait about %s after its block.\n",
 		q.Fee, q.Received, q.Fee+q.Received, time.Duration(q.UnfilledSeconds)*time.Second, lately, time.Duration(q.WaitSeconds)*time.Second)
 }
 

@@ -107,6 +107,20 @@ func TestAQuoteSaysWhetherDepositsLikeItWereFilled(t *testing.T) {
 		if got := quote(100, 1); got.Offered != 0 {
 			r.Errorf("a lower fee's quote is %+v", got)
 		}
+		r.mine(2, evmtest.Tx{From: r.base.Admin.Address(), To: r.base.Brindle.Bridge, Data: bridge.Endpoint.PackPause()})
+		if got := quote(100, 0); got.Filled != 2 || got.WaitSeconds != got.UnfilledSeconds {
+			r.Errorf("the quote in a pause is %+v", got)
+		}
+	})
+}
+
+func TestAQuotesWaitIgnoresTheTimeOfBlockZero(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		r.base.Nodes[protocol.Ashgrove].Blocks[0].Time = 1
+		quote := must.Get(r.QuoteOrder(r.ctx, alice.Address(), fast(Deposit(bob, dollar, "1"))))
+		if quote.Fast.UnfilledSeconds > 60 {
+			r.Errorf("two confirmations take %d s", quote.Fast.UnfilledSeconds)
+		}
 	})
 }
 

@@ -32,7 +32,8 @@ type lateLot struct {
 // addFills completes a fast deposit's quote from the ledgers' logs, so it trusts no filler's word.
 func (c *conditions) addFills(ctx context.Context, quote *reading.Quote, order Order) error {
 	fast, home := quote.Fast, c.Source
-	since, err := home.Header(ctx, home.Head.Number-min(home.Head.Number, lateBlocks))
+	first := min(home.Head.Number, 1) // The time of block 0 is arbitrary.
+	since, err := home.Header(ctx, home.Head.Number-min(home.Head.Number-first, lateBlocks))
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,8 @@ func (c *conditions) addFills(ctx context.Context, quote *reading.Quote, order O
 		}
 		return none, err
 	})
-	if fast.Filled = len(waits); 2*fast.Filled > fast.Offered {
+	// Fillers stop for a pause and for the caps, whatever they did before.
+	if fast.Filled = len(waits); 2*fast.Filled > fast.Offered && !quote.Paused && quote.CapWaitSeconds == 0 {
 		slices.Sort(waits)
 		fast.WaitSeconds = waits[len(waits)/2]
 	}
