@@ -71,6 +71,9 @@ func describePlan(d protocol.Deployment, run *payroll.Run) string {
 	if cost := run.Cost; cost != nil {
 		text += fmt.Sprintf("The fees are %s coin, and gas is about %s coin. The payer has %s %s and %s coin.\n",
 			coins(cost.FeeWei), coins(cost.GasWei), run.Held.Tokens, d.TokenName(source), coins(run.Held.CoinWei))
+		if fees := run.FillersFees(); fees > 0 {
+			text += fmt.Sprintf("The payer adds %s to the unpaid rows for the fillers' fees.\n", fees)
+		}
 		if cost.CapWaitSeconds > 0 {
 			text += fmt.Sprintf("The bridge's caps may hold the last rows for about %s.\n", time.Duration(cost.CapWaitSeconds)*time.Second)
 		}

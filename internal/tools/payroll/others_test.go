@@ -72,6 +72,9 @@ func TestARowThatAnotherAccountHasPaidInTheOtherDirectionIsNotPaidAgain(t *testi
 func TestAFastRowsPayerAddsTheFillersFee(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.Fast = true
+		if fees := must.Get(o.plan("ANA,100,a\n")).FillersFees(); fees != 50_025 {
+			o.t.Errorf("the plan has fees of %s", fees)
+		}
 		o.pay("ANA,100,a\n")
 		if sent := o.Outbox(protocol.Deposits)[0]; sent.Kind != protocol.FastDeposit || !strings.HasPrefix(sent.Amount.String(), "100.05") {
 			o.t.Errorf("the deposit is %+v", sent)

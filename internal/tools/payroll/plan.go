@@ -164,6 +164,14 @@ func (r *Run) readFeatures(ctx context.Context) error {
 
 func isPending(row *Row) bool { return row.Result == Pending && !row.isSetAside }
 
+// FillersFees is what the payer adds to the unpaid rows, if they are fast.
+func (r *Run) FillersFees() (fees protocol.Amount) {
+	for _, row := range those(r.Rows, isPending) {
+		fees += row.order(r.Payer.Direction).Debit() - row.Amount
+	}
+	return fees
+}
+
 // CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its channel.
 func (r *Run) CheckMeans(ctx context.Context) error {
 	if r.Cost == nil {
