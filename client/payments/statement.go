@@ -145,6 +145,7 @@ type Line struct {
 	Onward          string            `json:"onward,omitempty" doc:"The route on whose destination an onward payment is delivered."`
 	Destination     Tx                `json:"destination,omitzero" doc:"Only if it was delivered or refunded."`
 	PaidOut         *protocol.Amount  `json:"paid_out,omitempty" doc:"What was really delivered or refunded, in a wind-down."`
+	Fill            Fill              `json:"fill,omitzero" doc:"What a filler paid the recipient. It is there once the outcome is not in_flight."`
 
 	Revenue      protocol.Amount `json:"revenue,omitzero" doc:"The fee that it paid to the treasury. It and the shares are absent if it was sent earlier."`
 	GasShareWei  string          `json:"gas_share_wei,omitempty" doc:"Its source transaction's gas, divided by the payments in that, and rounded down."`

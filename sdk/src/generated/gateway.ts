@@ -712,6 +712,8 @@ export interface components {
             /** @description The same for the bridge's fees. */
             fees_share_wei?: string;
             fees_wei?: string;
+            /** @description What a filler paid the recipient. It is there once the outcome is not in_flight. */
+            fill?: components["schemas"]["Fill"];
             /** @description Its source transaction's gas, divided by the payments in that, and rounded down. */
             gas_share_wei?: string;
             gas_wei?: string;

@@ -112,6 +112,9 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 		if lines[i].Outcome == payments.WasDelivered || lines[i].Outcome == payments.WasRefunded {
 			lines[i].Destination, lines[i].PaidOut = p.Destination, p.PaidOut
 		}
+		if lines[i].Outcome != payments.InFlight { // Otherwise it may be from after the period.
+			lines[i].Fill = p.Fill
+		}
 	}
 	return lines
 }

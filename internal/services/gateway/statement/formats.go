@@ -76,11 +76,11 @@ func encodeCSV(lines []payments.Line) []byte {
 var columns = [...]string{
 	"kind", "outcome", "ledger", "sender", "source_tx", "source_block", "gas_wei", "fees_wei",
 	"id", "idempotency_key", "reference", "ledger_reference", "recipient", "amount", "sent_earlier", "transfer", "destination_tx", "destination_block", "metadata",
-	"paid_out", "account", "revenue", "gas_share_wei", "fees_share_wei", "onward",
+	"paid_out", "account", "revenue", "gas_share_wei", "fees_share_wei", "onward", "filler", "fill_fee", "fill_received", "fill_tx",
 }
 
 func rowOf(l *payments.Line) [len(columns)]string {
-	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata, paidOut, revenue string
+	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata, paidOut, revenue, filler, fillFee, fillReceived, fillTx string
 	if l.Kind != payments.Transaction {
 		recipient, amount, sentEarlier = hexutil.Encode(l.Recipient[:]), l.Amount.String(), strconv.FormatBool(l.SentEarlier)
 	}
@@ -96,6 +96,9 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	if l.PaidOut != nil {
 		paidOut = l.PaidOut.String()
 	}
+	if fill := &l.Fill; fill.Tx != (payments.Tx{}) {
+		filler, fillFee, fillReceived, fillTx = hexutil.Encode(fill.Filler[:]), fill.Fee.String(), fill.Received.String(), fill.Tx.Hash.Hex()
+	}
 	if len(l.Metadata) > 0 {
 		text, _ := json.Marshal(l.Metadata) // Texts always encode. It begins with a brace, so no spreadsheet takes it for anything but text.
 		metadata = string(text)
@@ -104,5 +107,6 @@ func rowOf(l *payments.Line) [len(columns)]string {
 		string(l.Kind), string(l.Outcome), l.Ledger, hexutil.Encode(l.Sender[:]), l.Source.Hash.Hex(), strconv.FormatUint(l.Source.Block, 10), l.GasWei, l.FeesWei,
 		l.ID, sheet.Text(l.IdempotencyKey), sheet.Text(l.Reference), sheet.Text(l.LedgerReference), recipient, amount, sentEarlier, transfer,
 		destinationTx, destinationBlock, metadata, paidOut, sheet.Text(l.Account), revenue, l.GasShareWei, l.FeesShareWei, l.Onward,
+		filler, fillFee, fillReceived, fillTx,
 	}
 }

@@ -2,6 +2,8 @@ package statement_test
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -161,6 +163,28 @@ func TestAStatementOfAWindDownHasWhatWasReallyPaid(t *testing.T) {
 		lines := string(c.export(transfer.Period{From: made.From, To: made.To}, payments.CSV))
 		if made.Payouts.Loss != 4*dollar || !strings.Contains(lines, ",metadata,paid_out,") || !strings.Contains(lines, ",,4,") {
 			c.t.Errorf("the loss is %s, and the lines are:\n%s", made.Payouts.Loss, lines)
+		}
+	})
+}
+
+func TestAFastPaymentsLineShowsItsFill(t *testing.T) {
+	inCompany(t, func(c *company) {
+		fast := some("fast", 1, store.Deposits, shop, 10*dollar)
+		fast[0].Request.Speed, fast[0].Request.FillFeeBps = payments.Fast, 100
+		c.Halt(protocol.Brindle, true)
+		c.Accept(fast...)
+		lot := evmtest.FastDeposit{From: own, Offer: protocol.Offer{FeeBps: 100, FillBy: math.MaxUint32}, Payments: []protocol.Payment{{Recipient: shop, Amount: 10 * dollar}}}
+		lot.Ref = c.Await(payments.Sent, "depth", fast...).Ref
+		c.With(func(w *audittest.World) {
+			w.Must(w.Brindle.Mine(lot.Fill(customer.Address(), c.Deployment.Brindle.Bridge, 1<<40)))
+		})
+		c.Halt(protocol.Brindle, false)
+		fill := c.Await(payments.Succeeded, "", fast...).Fill
+
+		made := c.awaitFinal(transfer.Period{From: c.began, To: now()})
+		lines := string(c.export(transfer.Period{From: made.From, To: made.To}, payments.CSV))
+		if want := fmt.Sprintf(",%#x,0.1,9.9,%s", customer.Address(), fill.Tx.Hash); !strings.Contains(lines, want) {
+			c.t.Errorf("no line has %s:\n%s", want, lines)
 		}
 	})
 }
