@@ -26,6 +26,7 @@ func TestTheSDKSendsFastAndOnwardAndPaysATextOnOneRoute(t *testing.T) {
 	fast, row := client.Deposit(w.alice.Address(), 30*dollar, "fast from Go"), client.Deposit(w.alice.Address(), 31*dollar, "row from Go")
 	fast.Fast, row.IsRow = true, true
 	w.playScene(t, scenes, "side by side", "FAST="+w.send(w.alice, fast).Hex(), "ROW="+w.send(w.alice, row).Hex(), "API_KEY="+w.net.APIKey)
+	w.playScene(t, scenes, "dropped fill")
 
 	cedar := w.net.On(1)
 	w.must(cedar.Command(w.ctx, network.AdminKey, protocol.Ashgrove, cedar.Deployment().Ashgrove.Bridge, vault.PackCloseDeposits()))

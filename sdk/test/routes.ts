@@ -28,7 +28,7 @@ import {
 import { type Address, custom, type Hash, toFunctionSelector } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import type { Call } from './client.ts'
-import { control, find, network, play, transport, until, wallet } from './network.ts'
+import { control, find, network, play, reorgAway, transport, until, wallet } from './network.ts'
 
 const api = find('api-1').url
 const nodes = { ashgrove: transport('ashgrove'), brindle: transport('brindle'), cedar: transport('cedar') }
@@ -242,6 +242,24 @@ function withResolver(): { promise: Promise<void>; resolve(): void } {
 }
 
 await play({
+  // The client has no transport for the destination, like the web app's.
+  async 'dropped fill'() {
+    const [homeOnly, account] = [createTrestle({ network, api, ashgrove: nodes.ashgrove }), wallet(2)]
+    const order = deposit({ to: stranger(), amount: '900', reference: 'dropped', fast: true })
+    const { tx } = await send(homeOnly, { account, order })
+    await control('/halt', true)
+    await wait(homeOnly, { tx, spendable: true })
+    await reorgAway(tx)
+    await until(async () => (await getTransfers(homeOnly, { tx })).transfers[0]?.fill?.outcome === 'unbacked')
+
+    const refusal = { code: 'already_filled', message: /fillFeeBps of 5/ }
+    await assert.rejects(send(homeOnly, { account, order: { ...order, fast: false } }), refusal)
+    await assert.rejects(authorize(homeOnly, { account, order: { ...order, fillFeeBps: 6 } }), refusal)
+    const { fast } = await quote(homeOnly, order)
+    assert.equal(fast?.lately_offered, fast?.lately_filled)
+    assert.equal((await pay(homeOnly, { account, order, spendable: true })).fill?.received, await held(brindle, order.to))
+  },
+
   async 'side by side'() {
     const scenes = [names, oldEnds, fastDeposits, oneTextOnOneRoute, onwardTransfers, signedOrders, throughTheGateway]
     const results = await Promise.allSettled(scenes.map((scene) => scene()))

@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 type instantRequest struct {
@@ -25,6 +26,7 @@ type instantRequest struct {
 // InstantPayments has those of a sender's texts that have paid on Brindle, without crossing the bridge.
 type InstantPayments struct {
 	Payments []InstantPayment `json:"payments" nullable:"false"`
+	Filled   []DroppedFill    `json:"filled,omitempty" nullable:"false" doc:"The fast deposits that a filler paid and a reorg then dropped, if this replica saw them."`
 	AsOf     AsOf             `json:"as_of"`
 }
 
@@ -35,6 +37,14 @@ type InstantPayment struct {
 	Amount    protocol.Amount `json:"amount"`
 	Tx        common.Hash     `json:"tx"`
 	Final     bool            `json:"final" doc:"No reorg is expected to undo it."`
+}
+
+// DroppedFill is a fast deposit whose recipient has been paid, although its text is unused again.
+type DroppedFill struct {
+	Ref       common.Hash     `json:"ref"`
+	Recipient common.Address  `json:"recipient"`
+	Amount    protocol.Amount `json:"amount"`
+	FeeBps    uint16          `json:"fee_bps" doc:"Only a deposit with this fee repays the filler. Any other pays the recipient again."`
 }
 
 func (s *server) instantPayments(ctx context.Context, request *instantRequest) (none InstantPayments, _ error) {
@@ -50,7 +60,32 @@ func (s *server) instantPayments(ctx context.Context, request *instantRequest) (
 	if err != nil {
 		return none, err
 	}
-	return s.findInstant(ctx, tips, common.HexToAddress(request.Sender), refs)
+	sender := common.HexToAddress(request.Sender)
+	found, err := s.findInstant(ctx, tips, sender, refs)
+	if err == nil {
+		found.Filled, err = s.findDroppedFills(ctx, sender, refs)
+	}
+	return found, err
+}
+
+func (s *server) findDroppedFills(ctx context.Context, sender common.Address, refs [][32]byte) (fills []DroppedFill, _ error) {
+	const attemptsPerText = 100
+	err := s.read(ctx, func(snapshot *index.Snapshot) error {
+		fills = nil
+		for _, ref := range refs {
+			page, err := snapshot.List(index.Query{Filter: index.LabelledBy(ref, sender), SkipsVersion1: true}, index.Bookmark{}, attemptsPerText)
+			if err != nil {
+				return err
+			}
+			for _, t := range page.Transfers {
+				if t.Fill != nil && t.Fill.Outcome == transfer.FillUnbacked {
+					fills = append(fills, DroppedFill{ref, t.Recipient, t.Amount, t.Offer.FeeBps})
+				}
+			}
+		}
+		return nil
+	})
+	return fills, err
 }
 
 // findInstant asks the nodes, because the index has only transfers. The state names the block that paid a text, and only that
@@ -94,7 +129,7 @@ func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common
 			payments[len(payments)-1].Final = isFinal
 		}
 	}
-	return InstantPayments{payments, s.asOf(tips)}, nil
+	return InstantPayments{Payments: payments, AsOf: s.asOf(tips)}, nil
 }
 
 // paidText names a text's payment. Final ones are kept, so that a search which node_rate ends goes on where it was.

@@ -569,6 +569,16 @@ export interface components {
             lane_limits: string[];
             route: string;
         };
+        DroppedFill: {
+            amount: string;
+            /**
+             * Format: int32
+             * @description Only a deposit with this fee repays the filler. Any other pays the recipient again.
+             */
+            fee_bps: number;
+            recipient: Hex;
+            ref: Hex;
+        };
         End: {
             /** @description The newest Vault or Minter, which may still wait for its handover. */
             bridge: Hex;
@@ -752,6 +762,8 @@ export interface components {
         };
         InstantPayments: {
             as_of: components["schemas"]["AsOf"];
+            /** @description The fast deposits that a filler paid and a reorg then dropped, if this replica saw them. */
+            filled?: components["schemas"]["DroppedFill"][];
             payments: components["schemas"]["InstantPayment"][];
         };
         LaneUse: {

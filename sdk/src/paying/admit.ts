@@ -1,5 +1,6 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
 import { type Address, type ContractFunctionParameters, isAddressEqual } from 'viem'
+import type { Schemas } from '../api.ts'
 import { destinationOf, type Ledger, type Trestle } from '../client.ts'
 import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from '../generated/abi.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
@@ -14,7 +15,7 @@ import { inFlightOf, readAhead, voidsOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import type { View } from '../reading/rewound.ts'
-import { fillSearchOf } from './filled.ts'
+import { admitListedFills, fillSearchOf } from './filled.ts'
 import { fundsOf } from './funds.ts'
 import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
@@ -64,6 +65,7 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   for (const order of orders) arrival.count(order, 1n)
   for (const order of orders) arrival.admit(order)
   if (arrival.destination) fills?.admit(arrival.results, arrival.destination.head)
+  else if (fills) admitListedFills(orders, arrival.filled)
   if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 
@@ -101,6 +103,8 @@ type Arrival = {
   destination?: View
   /** The destination's, for the caller's own reads. */
   results: unknown[]
+  /** What the API lists in its place. */
+  filled: Schemas['DroppedFill'][]
   /** Adds an order to what would be in flight, or takes it out again. */
   count(order: Order, times: 1n | -1n): void
   /** Refuses a counted order that would not arrive, if all that are counted were sent. */
@@ -140,7 +144,7 @@ export async function arrivalOf(
       checkNoDeadEnd(payee, deadEnds)
     }
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
-    const clash = instant?.get(order)
+    const clash = instant?.refusals.get(order)
     if (clash) refuseWith(there?.head ?? head, clash)
     if (!ledger || !there) return
     refuseIfStopped(ledger, there.status, order, there.head)
@@ -177,7 +181,13 @@ export async function arrivalOf(
       )
     }
   }
-  return { destination: ledger && there && { ledger, ...there }, results: there?.results ?? [], count, admit }
+  return {
+    destination: ledger && there && { ledger, ...there },
+    results: there?.results ?? [],
+    filled: instant?.filled ?? [],
+    count,
+    admit,
+  }
 }
 
 /** Whom the route's own destination would pay, if the order says. */

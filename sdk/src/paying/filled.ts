@@ -6,15 +6,20 @@ import {
   encodeAbiParameters,
   type Hash,
   hexToBytes,
+  isAddressEqual,
   keccak256,
   parseAbiParameters,
   slice,
 } from 'viem'
+import type { Schemas } from '../api.ts'
 import { fillsAbi } from '../generated/abi.ts'
+import { toUnits } from '../model/amount.ts'
+import { RefusedError } from '../model/errors.ts'
 import { refPlus } from '../model/numbered.ts'
+import { type Order, refOfOrder } from '../model/order.ts'
 import { paymentSize } from '../model/payment.ts'
 import { maxFillFeeBps, offerOf } from '../model/terms.ts'
-import { type Head, refuse } from '../reading/head.ts'
+import { type Head, refuseWith } from '../reading/head.ts'
 import type { Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { type Group, groupsOf } from './groups.ts'
@@ -43,15 +48,29 @@ export function fillSearchOf({ source, from, orders }: Subject, status: Status):
     admit(results, head) {
       const hit = parts.findIndex((part, i) => Number(results[i]) < part.length)
       const feeBps = hit < 0 ? own : fees[Math.floor((hit * lotsPerRead + Number(results[hit])) / lots.length)]
-      if (feeBps === own) return
-      refuse(
-        head,
-        'already_filled',
-        'A filler has already paid the recipient under this reference, for a fast deposit that was then dropped. ' +
-          `To repay that filler and pay nobody twice, send it again with fast and a fillFeeBps of ${feeBps}.`,
-      )
+      if (feeBps !== undefined && feeBps !== own) refuseWith(head, alreadyFilled(feeBps))
     },
   }
+}
+
+/** Does the same for a client that has no transport for the destination, from the API's list of its sender's dropped fills. */
+export function admitListedFills(orders: readonly Order[], filled: readonly Schemas['DroppedFill'][]): void {
+  if (filled.length === 0) return
+  for (const order of orders) {
+    const [ref, units] = [refOfOrder(order), toUnits(order.amount)]
+    const [fee, ...others] = filled
+      .filter((fill) => fill.ref === ref && isAddressEqual(fill.recipient, order.to) && toUnits(fill.amount) === units)
+      .map((fill) => fill.fee_bps)
+    if (fee !== undefined && ![fee, ...others].includes(offerOf(order).feeBps)) throw alreadyFilled(fee)
+  }
+}
+
+function alreadyFilled(feeBps: number): RefusedError {
+  return new RefusedError(
+    'A filler has already paid the recipient under this reference, for a fast deposit that was then dropped. ' +
+      `To repay that filler and pay nobody twice, send it again with fast and a fillFeeBps of ${feeBps}.`,
+    { code: 'already_filled' },
+  )
 }
 
 /** Cuts a group as the Vault does. */

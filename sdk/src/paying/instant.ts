@@ -23,27 +23,30 @@ type Text = { from: Address; reference: string }
 type Options = ReadOptions & Abortable
 type Known = Pick<Use, 'from' | 'reference' | 'state'>
 type Instant = Text & Told
+/** Only the API lists the `filled`. A transport is searched for them in filled.ts. */
+type Found = { paid: Instant[]; filled?: Schemas['DroppedFill'][] }
 
 const unknown = 'Whether the reference has been paid instantly'
 const lastLinkAbi = parseAbi(['function lastLink(address) view returns (uint256)'])
 
-/** Returns the refusal of each deposit whose text has been paid instantly. */
+/** Returns the refusal of each deposit whose text has been paid instantly, and the dropped fills that the API names with those. */
 export async function paidInstantly(
   trestle: Trestle,
   source: Ledger,
   deposits: readonly { from: Address; order: Order }[],
   brindle?: { ledger: Ledger; head: Head },
-): Promise<Map<Order, ConflictError>> {
+): Promise<Pick<Found, 'filled'> & { refusals: Map<Order, ConflictError> }> {
   const texts = deposits.flatMap(({ from, order: { reference } }) => (reference ? { from, reference } : []))
   const refusals = new Map<Order, ConflictError>()
-  if (texts.length === 0) return refusals
-  for (const paid of await (brindle ? byNode(brindle.ledger, texts, brindle.head) : byApi(trestle, source, texts))) {
+  if (texts.length === 0) return { refusals }
+  const found = await (brindle ? byNode(brindle.ledger, texts, brindle.head) : byApi(trestle, source, texts))
+  for (const paid of found.paid) {
     for (const { from, order } of deposits) {
       if (from === paid.from && order.reference === paid.reference)
         refusals.set(order, new ConflictError(paid.sentence, [paid.used]))
     }
   }
-  return refusals
+  return { refusals, filled: found.filled }
 }
 
 /** Returns the states of one sender's references, with each deposit's text that has been paid instantly as `paid`. */
@@ -56,7 +59,7 @@ export async function withInstant(
   const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
   const find = async () =>
     brindle ? byNode(brindle, texts, await headOf(trestle, brindle, options)) : byApi(trestle, source, texts)
-  const paid = new Set<Use['reference']>((texts.length > 0 ? await find() : []).map(({ reference }) => reference))
+  const paid = new Set<Use['reference']>((texts.length > 0 ? (await find()).paid : []).map(({ reference }) => reference))
   return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state))
 }
 
@@ -83,7 +86,7 @@ async function headOf(trestle: Trestle, brindle: Ledger, options: Options): Prom
   return (await Promise.all([readHead(trestle, brindle, options), checkChain(brindle)]))[0]
 }
 
-async function byNode(brindle: Ledger, texts: Text[], head: Head): Promise<Instant[]> {
+async function byNode(brindle: Ledger, texts: Text[], head: Head): Promise<Found> {
   if (head.behind && (await hasTreasury(brindle, texts, head))) checkCurrent(head, unknown)
   const uses = await paidUsesOf(brindle, texts, head)
   const found = uses.map(async (use) => {
@@ -91,7 +94,7 @@ async function byNode(brindle: Ledger, texts: Text[], head: Head): Promise<Insta
       .filter(({ lane }) => lane === undefined)
       .map((payment) => ({ from: use.from, reference: String(use.reference), ...tellPayment(use, payment) }))
   })
-  return (await Promise.all(found)).flat()
+  return { paid: (await Promise.all(found)).flat() }
 }
 
 /** A gateway links its batches. Nobody else's deposits wait for a node of Brindle to catch up. */
@@ -104,14 +107,16 @@ async function hasTreasury(brindle: Ledger, texts: Text[], head: Head): Promise<
 
 const sendersOf = (texts: Text[]): Address[] => [...new Set(texts.map(({ from }) => from))]
 
-async function byApi(trestle: Trestle, source: Ledger, texts: Text[]): Promise<Instant[]> {
-  const found: Instant[] = []
+async function byApi(trestle: Trestle, source: Ledger, texts: Text[]): Promise<Found> {
+  const found: Required<Found> = { paid: [], filled: [] }
   for (const from of sendersOf(texts)) {
     const own = new Map(texts.filter((text) => text.from === from).map((text) => [refOf(text.reference), text]))
     for (const refs of inGroups([...own.keys()], refsPerRequest)) {
-      for (const { ref, tx, recipient, amount } of (await ask(trestle, source, from, refs)).payments) {
+      const { payments, filled = [] } = await ask(trestle, source, from, refs)
+      found.filled.push(...filled)
+      for (const { ref, tx, recipient, amount } of payments) {
         const text = own.get(ref)
-        if (text) found.push({ ...text, ...tellPayment(text, { tx, recipient, amount: toUnits(amount) }) })
+        if (text) found.paid.push({ ...text, ...tellPayment(text, { tx, recipient, amount: toUnits(amount) }) })
       }
     }
   }

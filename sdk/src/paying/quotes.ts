@@ -58,8 +58,8 @@ export async function quoteFills(api: Api, terms: Terms, quote: Schemas['Quote']
   const query = { direction: 'deposits', from, limit: 100 } as const
   const lots = new Map<string, { member: Transfer; sum: bigint }>()
   for (const member of (await answer(api.GET('/v1/transfers', { params: { query }, signal }))).transfers) {
-    const { offer, amount = '0' } = member
-    if (offer?.lane !== quote.lane || offer.fee_bps > feeBps) continue
+    const { id, offer, amount = '0' } = member // One that a reorg has dropped has no ID, and no time to judge its fill by.
+    if (!id || offer?.lane !== quote.lane || offer.fee_bps > feeBps) continue
     const known = lots.get(offer.lot)
     lots.set(offer.lot, { member: known?.member.fill ? known.member : member, sum: (known?.sum ?? 0n) + toUnits(amount) })
   }

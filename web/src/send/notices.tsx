@@ -57,6 +57,14 @@ export function Failure({ error, canBeSponsored, onSponsored, onNew }: FailurePr
       </Notice>
     )
   }
+  if (error instanceof RefusedError && error.code === 'already_filled') {
+    return (
+      <Notice tone="warn">
+        Nothing was sent. A filler has already paid this recipient, and a reorg then dropped your deposit. To repay the filler and
+        pay nobody twice, send it as you did the first time, with Fast on.
+      </Notice>
+    )
+  }
   if (error instanceof RefusedError && error.code === 'insufficient_gas') {
     return (
       <Notice tone="warn">

@@ -22,7 +22,8 @@ export function closeIfFinal(attempt: Attempt, transfer: Transfer, behind: boole
   if (isTransferOf(transfer, attempt.sender, attempt.order) && isOver(transfer, behind, { final: true })) closePayment(attempt)
 }
 
-export type Found = { ours?: Transfer; other?: Transfer; asOf: Schemas['AsOf']; prunedBefore?: string }
+/** `filled` is the attempt's order if a filler has paid its recipient, even if a reorg has since dropped it. */
+export type Found = { ours?: Transfer; other?: Transfer; filled?: Transfer; asOf: Schemas['AsOf']; prunedBefore?: string }
 
 /** Returns the transfer that an attempt's reference has paid: as `ours` if that is the attempt's order, and else as `other`. */
 export async function lookUpAttempt({ order, sender }: Pick<Attempt, 'order' | 'sender'>): Promise<Found> {
@@ -30,7 +31,8 @@ export async function lookUpAttempt({ order, sender }: Pick<Attempt, 'order' | '
   const { transfers, as_of: asOf, pruned_before: prunedBefore } = await answer(api.GET('/v1/transfers', { params: { query } }))
   const sent = transfers.filter(({ id, kind, direction }) => id && kind !== 'refund' && direction === order.direction)
   const ours = sent.find((transfer) => isTransferOf(transfer, sender, order))
-  return { ours, other: ours ? undefined : sent[0], asOf, prunedBefore }
+  const filled = transfers.find((transfer) => transfer.fill && isTransferOf(transfer, sender, order))
+  return { ours, other: ours ? undefined : sent[0], filled, asOf, prunedBefore }
 }
 
 /** Looks an attempt up, and stores what that shows. */
@@ -38,7 +40,7 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
   const { order, bridge } = attempt
   const source = routes[order.direction].from
   if (!isOwnBridge(attempt)) return { kind: 'unknown' } // Its references are not this API's.
-  const { ours, other, asOf, prunedBefore } = await lookUpAttempt(attempt)
+  const { ours, other, filled, asOf, prunedBefore } = await lookUpAttempt(attempt)
   if (asOf.behind) return { kind: 'unknown' }
 
   // Another tab, or this one's form, may have stored more while the answer was on its way.
@@ -53,6 +55,7 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
     if (isOver(other, false, { final: true })) closePayment(attempt)
     return { kind: 'overtaken', transfer: other }
   }
+  if (filled) return { kind: 'paid', transfer: filled } // It stays open, since sending it again repays the filler.
   // The index may begin at the takeover, so it cannot show that version 1 did not pay.
   if (isSameAddress(bridge, site[source].version1_bridge ?? '')) return { kind: 'unknown' }
   // SECURITY: a payment that was made and then pruned must not be called unpaid.

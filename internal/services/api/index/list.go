@@ -16,6 +16,8 @@ type Query struct {
 	Direction       protocol.Direction
 	Stages          []transfer.Stage
 	IsLate          bool
+	// SkipsVersion1 leaves out the bridge that this one took over, which the index may lack.
+	SkipsVersion1 bool
 }
 
 const (
@@ -85,7 +87,7 @@ func (s *Snapshot) list(query Query, after Bookmark, limit int) (page Page, _ er
 			page.Transfers[i], err = rows[i].in.describe(rows[i].found)
 		}
 	}
-	if err == nil && query.allows(version1Stages...) {
+	if err == nil && query.allowsVersion1() {
 		err = s.checkVersion1(max(page.Next.Time, times.from))
 	}
 	if err != nil {

@@ -32,6 +32,8 @@ func (q Query) allows(stages ...transfer.Stage) bool {
 	})
 }
 
+func (q Query) allowsVersion1() bool { return !q.SkipsVersion1 && q.allows(version1Stages...) }
+
 // MayHide reports whether a query may select transfers that have been pruned.
 func (h Horizon) MayHide(q Query) bool {
 	return periodOf(q.Period).from < h.Time && q.allows(prunedStages...)
@@ -86,7 +88,7 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 		hasHeldRefunds, err = s.mayHold(protocol.Brindle)
 	}
 	for _, list := range q.Filter {
-		if s.Version1 != nil && list.version1 != [2]statement{} && q.allows(version1Stages...) {
+		if s.Version1 != nil && list.version1 != [2]statement{} && q.allowsVersion1() {
 			add(list, all, s.Version1)
 		}
 		if !isByStage || list.account == nil { // A reference has few transfers anyway.
