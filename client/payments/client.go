@@ -90,10 +90,16 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) (results []Re
 	}
 	isInDoubt := make([]bool, len(requests))
 	defer func() {
+		var last *Error
 		for i, result := range results {
-			if result.Error != nil && isInDoubt[i] && result.Error.mayPass() {
+			if result.Error != nil && result.Error.isTemporary() { // The call has ended before it had an answer.
+				results[i], last = Result{}, result.Error
+			} else if result.Error != nil && isInDoubt[i] && result.Error.mayPass() {
 				results[i], err = Result{}, cmp.Or(err, fmt.Errorf("%w (an attempt got no answer; then %s)", ErrUnknown, result.Error.Message))
 			}
+		}
+		if last != nil {
+			err = fmt.Errorf("%w; the gateway last said of a payment: %s", err, last.Message)
 		}
 	}()
 	var pending []int // These are being refused, and hold up no later part.
@@ -136,13 +142,11 @@ func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, r
 		return nil, nil, fmt.Errorf("%w: it gave %d results for %d payments", ErrUnknown, len(answer.Results), len(part))
 	}
 	for at, result := range answer.Results {
-		switch {
+		switch results[part[at]] = result; {
 		case result.Error != nil && result.Error.Code == RefusalPending:
 			pending = append(pending, part[at])
 		case result.Error != nil && result.Error.isTemporary():
 			again = append(again, part[at])
-		default:
-			results[part[at]] = result
 		}
 	}
 	return again, pending, nil

@@ -116,6 +116,20 @@ func TestOneReplicasRetryAfterDoesNotKeepACallFromTheOther(t *testing.T) {
 	})
 }
 
+func TestACallThatEndsWhileARefusalIsPendingNamesItsCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pending := func(w http.ResponseWriter, _ *http.Request) {
+			refusal := &Error{Status: http.StatusServiceUnavailable, Code: RefusalPending, Message: "over the limit"}
+			must.NoError(t, json.NewEncoder(w).Encode(Results{Results: []Result{{Error: refusal}}}))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer cancel()
+		if _, err := between(pending, nil).CreateMany(ctx, make([]Keyed, 1)); !errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "over the limit") {
+			t.Errorf("it gives %v", err)
+		}
+	})
+}
+
 func TestPendingRefusalsHoldUpNoLaterPart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

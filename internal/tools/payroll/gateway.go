@@ -153,7 +153,7 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 		case payment != nil:
 			g.note(row, payment)
 		case result.Error == nil:
-			row.mayBeSent, row.Detail = true, "the gateway's queue is full, or it is out of reach: "+err.Error()
+			row.mayBeSent, row.Detail = true, "the gateway has not taken it yet: "+err.Error()
 		case result.Error.Code == payments.IdempotencyConflict && direction == protocol.Deposits && !g.hasOtherSpeed[row]:
 			g.hasOtherSpeed[row], again = true, append(again, row)
 		case result.Error.Code == payments.ReferenceInUse && paymentIn(result.Error.Message) == "": // Each further try would spend a key.
