@@ -138,7 +138,8 @@ Two routes now share their home ledger, and payouts and orders go on from one de
 The stories with too deep a reorg keep a home ledger for each route, so they have no onward payments. Nor has the story with a broken route, and no onward payment is refunded.
 
 **One rule of the judge was narrowed.** With a shared home ledger, 3 of about 35 runs with a broken route stalled. A payout with a text waited on the sound route, since the dead destination may have paid that text.
-That is a limit in the manual, and the price of paying a text once across routes. The old runs never met it, because their clients knew no other route. Such a payment now need not end before the route is mended, and must end afterwards. No one else has checked this change yet.
+That is a limit in the manual, and the price of paying a text once across routes. The old runs never met it, because their clients knew no other route. Such a payment now need not end before the route is mended, and must end afterwards.
+A second reader agrees for the treasury's payouts, and took customers' orders out of the rule, since a gateway asks no other destination about those. The wait also [held up other payments](bugs/two-routes-2.md), which this judge cannot see: it demands that they end, and does not time them.
 
 ### What a seed costs
 
@@ -153,4 +154,4 @@ Four seeds of the old simulation had taken 7.3 s each there, at a load of 44, wh
 
 The planted bugs share one build, and each starts at a seed that showed it. All eight took 108 s on four threads. The sample plays 18 seeds in place of 40, and goes on until it has reached every wanted state.
 
-At c299bcc7, 212 seeds ran, and one failed: [gatewaysim-12](bugs/gatewaysim-12.md), which is open. No commit has had 10,000.
+At c299bcc7, 212 seeds ran, and one failed: [gatewaysim-12](bugs/gatewaysim-12.md), which has since been fixed. No commit has had 10,000.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered
+Test: go test ./internal/services/gateway/store -run 'TestALostKeyPaysOnNoOtherRouteBeforeItsOwnIsRecovered|TestALostLinkThatIsShownLate'
 
 # A key that the database has lost could pay again on another route
 
@@ -46,3 +46,6 @@ The window is up to two minutes while the treasury cannot send on the home ledge
 
 **One part could be fixed, and was.** At first a destination was believed until a starting replica had caught up with it. One that was down, and then showed a made-up link, stopped new keys on every route.
 The transaction's signature would not prove a link, since customers choose some of the bytes that the treasury signs, and an old link could be shown again. So a link's ID now has its time and a code from a secret in the database.
+
+**A reading of that fix found a hole, which is closed.** The destination was asked for the link once, and had two seconds. If it missed them, its route was stale, so it was never asked again, and the others took lost keys until a recovery.
+It is now asked until it shows a link. The test fails without that. The stamp itself is sound, but it goes by the leaders' clocks: a link proves nothing if its maker's clock was behind the copy's newest link. The home ledger still shows that loss a block later.

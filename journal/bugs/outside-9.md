@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api -count 1 -run '^(TestOneBadNodeOfThreeChangesNoLookUp|TestNodesThatHangLeaveTheTrue404)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestOneBadNodeOfThreeChangesNoLookUp|TestAHashIsNotDeniedWhileTheNodesHang)$'
 
 # One hung node of three could turn a lookup into a 503
 

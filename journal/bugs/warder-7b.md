@@ -17,3 +17,4 @@ The state counts the long-lived batches. An arrival is written without the lock 
   That is a disk which has lost its last second, and [the manual](../../docs/gateway.md#running-a-gateway) says what follows. Its key's spare still stops a repeat.
 
 A second reader found both sound, and added the remark on `outside_wei`.
+Another switched off five checks in turn, and saw the test fail each time: those of the books, long-lived batches, events, the index's log and arrivals.

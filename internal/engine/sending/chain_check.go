@@ -144,7 +144,7 @@ func (ch *Chain) judge(ctx context.Context, at *reading.View, orders []Order, te
 	if err != nil {
 		return nil, err
 	}
-	verdicts, used := make([]Verdict, len(orders)), ch.usedTexts(ctx, at, texts, options.Instant)
+	verdicts, used := make([]Verdict, len(orders)), ch.usedTexts(ctx, at, texts, options)
 	for i, order := range orders {
 		if verdicts[i] = cmp.Or(used[i], rowVerdict(payers, i)); verdicts[i].Err != nil {
 			continue

@@ -25,8 +25,8 @@ var errInstantText = errors.New("an instant payment cannot have a text reference
 	"to have the text paid once, send it at standard speed")
 
 // usedTexts returns a verdict for each of some texts that cannot be paid, or of which the nodes cannot tell. Its Use is then not final.
-func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]reading.Claim, isInstant bool) map[int]Verdict {
-	verdicts := verdictsOn(ctx, at, texts)
+func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]reading.Claim, options CheckOptions) map[int]Verdict {
+	verdicts, isInstant := verdictsOn(ctx, at, texts), options.Instant
 	unpaid := maps.Clone(texts)
 	maps.DeleteFunc(unpaid, func(i int, _ reading.Claim) bool { // Brindle may have paid a text that Ashgrove has cancelled.
 		return verdicts[i].Err != nil && (isInstant || verdicts[i].Use.State != reading.Cancelled)
@@ -37,7 +37,7 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 		}
 	}
 	if len(unpaid) > 0 && !isInstant {
-		maps.Copy(verdicts, ch.client.verdictsElsewhere(ctx, at, unpaid))
+		maps.Copy(verdicts, ch.verdictsElsewhere(ctx, at, unpaid, options.IsPlan))
 	}
 	if len(unpaid) == 0 || at.Side != protocol.Ashgrove {
 		return verdicts
@@ -60,13 +60,18 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 }
 
 // verdictsElsewhere returns a verdict for each of some texts that another route has paid, or for all if the nodes cannot tell.
-func (c *Client) verdictsElsewhere(ctx context.Context, at *reading.View, texts map[int]reading.Claim) map[int]Verdict {
+func (ch *Chain) verdictsElsewhere(ctx context.Context, at *reading.View, texts map[int]reading.Claim, isPlan bool) map[int]Verdict {
 	verdicts, places := map[int]Verdict{}, slices.Sorted(maps.Keys(texts))
 	asked := make([]reading.Claim, len(places))
 	for n, i := range places {
 		asked[n] = texts[i]
 	}
-	err := c.AddElsewhere(ctx, at, asked)
+	var err error
+	if isPlan && at.Side == protocol.Brindle {
+		err = ch.others.addElsewhere(ctx, ch.client, at, asked)
+	} else {
+		err = ch.client.AddElsewhere(ctx, at, asked)
+	}
 	for n, one := range asked {
 		if one.Payment != nil {
 			verdicts[places[n]] = usedVerdict(one.Use)

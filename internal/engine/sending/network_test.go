@@ -43,6 +43,7 @@ type routes struct {
 type mortal struct {
 	*miner
 	isDead atomic.Bool
+	delay  time.Duration
 }
 
 func (m *mortal) Head(ctx context.Context) (ethrpc.Header, error) {
@@ -50,6 +51,7 @@ func (m *mortal) Head(ctx context.Context) (ethrpc.Header, error) {
 		<-ctx.Done()
 		return ethrpc.Header{}, ctx.Err()
 	}
+	time.Sleep(m.delay)
 	return m.miner.Head(ctx)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/following"
+	"trestle.example/trestle/protocol"
 )
 
 // MadeBy reports, for each of some offers that are paid, whether the transaction that paid it had one of the orders which among gives for it.
@@ -38,6 +39,15 @@ func (s *Sponsor) MadeBy(ctx context.Context, paid []*Offer, among func(*Offer) 
 		return none, nil
 	})
 	return isMade, err
+}
+
+// LacksAll reports whether a transaction has none of some orders. The answer is false if the nodes have forgotten it.
+func (c *Client) LacksAll(ctx context.Context, direction protocol.Direction, hash common.Hash, orders []Authorization) (bool, error) {
+	tx, err := c.Source(direction).Nodes.Transaction(ctx, hash)
+	if errors.Is(err, ethrpc.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && !slices.ContainsFunc(orders, func(a Authorization) bool { return a.isIn(tx.Data()) }), err
 }
 
 // isIn reports whether a call has the order, in any form and through any contract. Each has the start of its signature, and its deadline.

@@ -58,11 +58,8 @@ func (k *key) decision() payments.Action {
 	return payments.Allow
 }
 
-// asksEveryRoute reports a burn with a text. It waits for any other destination that is down, since that may have paid it.
+// asksEveryRoute reports a payout of the treasury with a text. It waits for any other destination that is down, since that may have paid it.
 func (k *key) asksEveryRoute() bool {
-	if o := k.request.Order; o != nil {
-		return k.route().sharesHome && o.Direction == protocol.Payouts && o.Reference != ""
-	}
 	return k.route().sharesHome && k.request.Direction == protocol.Payouts && k.request.LedgerReference != ""
 }
 

@@ -28,6 +28,9 @@ var ErrUnreviewed = errors.New("the gateway still answers 503, because the queue
 // review brings the payments that the database takes to be unpaid in line with what the ledgers and the operator know.
 func (c Config) review(ctx context.Context, witness *ledger) error {
 	say := witness.say
+	if err := c.takeBackOrders(ctx); err != nil {
+		return err
+	}
 	for _, status := range []payments.Status{payments.Failed, payments.Cancelled} {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
@@ -155,7 +158,7 @@ func (c Config) each(ctx context.Context, status payments.Status, visit func(_ p
 			return err
 		}
 		findings, err := c.Store.Findings(ctx, page.Payments)
-		if err == nil && status == payments.Queued {
+		if err == nil && (status == payments.Queued || status == payments.Sending) {
 			err = c.findOrders(ctx, page.Payments, findings)
 		}
 		for i := 0; i < len(page.Payments) && err == nil; i++ {
@@ -181,19 +184,23 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 					return err
 				}
 				found, err := c.Client.LookUp(ctx, p.Direction, order.From, client.ReferenceOf(order.Order))
+				finding := store.NotFound
+				if err == nil {
+					finding, err = c.findingOf(ctx, p, found.Uses[0].Payment)
+				}
 				noting.Lock()
 				defer noting.Unlock()
 				switch {
 				case errors.Is(err, client.ErrRefused): // It is an unused reference that no client would pay.
 					return nil
-				case lacksLogs(err): // It stays queued, and the ledger will not pay it twice.
+				case lacksLogs(err): // It stays where it is, and the ledger will not pay it twice.
 					_, err = fmt.Fprintf(c.Out, "WARNING: the order of %q may have been paid, but the nodes lack the logs that would show it: %v\n", p.IdempotencyKey, err)
 					return err
 				case err != nil:
 					return fmt.Errorf("look up the order of %q: %w", p.IdempotencyKey, err)
 				}
-				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
-					findings[store.KeyID(*p)] = store.Made
+				if finding != store.NotFound {
+					findings[store.KeyID(*p)] = finding
 				}
 				return nil
 			})

@@ -30,6 +30,13 @@ const NoBatch = 0
 // may be repeated.
 func (term *Term) Record(ctx context.Context, number int64, reports []Report) error {
 	b := new(Batch)
+	var unsound error
+	if number == NoBatch { // Only a denial among these ends a payment.
+		unsound = term.store.checkDepartures(ctx, seqsIn(slices.DeleteFunc(slices.Clone(reports), func(r Report) bool {
+			screened, is := r.Event.(payment.Screened)
+			return !is || screened.Action != payments.Deny
+		})))
+	}
 	return term.writeAfter(ctx, func(t *session) {
 		if t.queueSlots(seqsIn(reports)); number != NoBatch {
 			t.queueBatch(b, number)
@@ -37,7 +44,7 @@ func (term *Term) Record(ctx context.Context, number int64, reports []Report) er
 	}, func(t *session) error {
 		err := b.checkFound()
 		if number == NoBatch {
-			err = cmp.Or(t.state.checkFresh(), term.checkHistory(t))
+			err = cmp.Or(t.state.checkFresh(), term.checkHistory(t), unsound)
 		}
 		if err != nil {
 			return err

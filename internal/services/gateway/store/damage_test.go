@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -109,21 +107,6 @@ func TestAPaidPaymentIsNotSealedAgainIfADiskDropsTheWriteOfItsStatus(t *testing.
 		f.is(f.trySeal(again), ErrStale)
 		f.equal(ok(f.NeedsRecovery(f.Context())), isDamaged)
 	})
-}
-
-func TestAnOlderVersionOfAStatementsRowIsNoticed(t *testing.T) {
-	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
-	f.deposits(1, 1)
-	b := f.seal(Deposits, 1)
-	ok(f.db.Writer.Exec("CREATE TABLE old AS SELECT * FROM gateway_entries"))
-	f.record(b, payments.Succeeded, b.Members)
-	ok(f.db.Writer.Exec("DELETE FROM gateway_entries; INSERT INTO gateway_entries SELECT * FROM old"))
-	batches, err := f.BatchesAround(t.Context(), transfer.Period{From: time.Now(), To: time.Now()})
-	var found error
-	if entries, unread := f.Entries(t.Context(), batches); err == nil && unread == nil && len(entries) == 0 {
-		found = errors.New("the statement lacks the payment")
-	}
-	knownbug.Expect(t, "warder-5b", "lacks the payment", found)
 }
 
 func TestAKeyThatWasRefusedOrRecoveredIsMissedIfItsRowIsHidden(t *testing.T) {

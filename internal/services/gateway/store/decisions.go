@@ -22,8 +22,9 @@ func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
 }
 
 func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (shown payments.Payment, err error) {
+	unsound := s.checkDepartureOf(ctx, id)
 	err = s.write(ctx, func(t *session) (err error) {
-		if err = check(t); err == nil {
+		if err = cmp.Or(check(t), unsound); err == nil {
 			_, shown, err = t.ask(id, ErrNotCancellable, func(Payment) payment.Event { return payment.Cancel{Now: timeOf(t.now)} })
 		}
 		return err
@@ -37,9 +38,10 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (
 // Decide takes in a screening decision that the company has posted, and may be repeated. It returns ErrDecided if the payment has gone the other way.
 func (s *Store) Decide(ctx context.Context, id ID, decision payments.Decision) (shown payments.Payment, err error) {
 	var isStopped bool
+	unsound := s.checkDepartureOf(ctx, id)
 	err = s.write(ctx, func(t *session) (err error) {
 		var p Payment
-		if err = t.state.checkFresh(); err == nil {
+		if err = cmp.Or(t.state.checkFresh(), unsound); err == nil {
 			p, shown, err = t.ask(id, ErrDecided, func(p Payment) payment.Event { return p.Screened(decision, timeOf(t.now)) })
 		}
 		if isStopped = payment.IsGivenUp(shown.Status) || payment.IsWithheld(shown.Reason); err == nil {

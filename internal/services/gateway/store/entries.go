@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -203,8 +206,42 @@ func (t *session) longLivedSince(from int64) (numbers []int64, _ error) {
 // Entries returns the entries of some batches.
 func (s *Store) Entries(ctx context.Context, batches []int64) ([]Entry, error) {
 	return reading(ctx, s, func(t *session) ([]Entry, error) {
+		if err := t.checkOpenEntries(batches); err != nil {
+			return nil, err
+		}
 		return readBook(t, entriesTable, entriesFormat, batches, t.state.PrunedEntry)
 	})
+}
+
+var errEntriesDiffer = fmt.Errorf("%w: a row of statements differs from its batch", errCorrupt)
+
+// checkOpenEntries compares with their batches those of some rows that say they are open. A disk that drops a write returns such a version.
+func (t *session) checkOpenEntries(numbers []int64) error {
+	open := map[int64][]byte{}
+	if err := t.each(func(rows scanner) error {
+		var number int64
+		var body []byte
+		err := rows.Scan(&number, &body)
+		open[number] = body
+		return err
+	}, "SELECT number, body FROM gateway_entries WHERE number = ANY($1) AND ended + 0 = 0", numbers); err != nil {
+		return err
+	}
+	for _, number := range slices.Sorted(maps.Keys(open)) {
+		t.queue(func(row scanner) error {
+			var b Batch
+			err := b.scan(row)
+			isOlder := len(b.Members) > 0 && b.Members[0].Seq <= t.state.OlderSeq // An earlier release summed in another way.
+			if t.endOf(&b) == 0 && (isOlder || bytes.Equal(open[number], t.encodeEntries(&b))) {
+				delete(open, number)
+			}
+			return err
+		}, selectBatch, number)
+	}
+	if err := t.flush(); err != nil || len(open) == 0 {
+		return err
+	}
+	return errEntriesDiffer
 }
 
 // Item is one payment of an Entry.

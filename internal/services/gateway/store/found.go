@@ -220,6 +220,7 @@ const (
 	Stopped                // It is an order that screening had denied.
 	Orphaned               // It ended on its destination, and a reorg dropped it from its source.
 	Doubtful               // It is like an orphan whose key is lost.
+	Replaced               // It is an order in a batch, and one that the database lacks has made its transfer.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its KeyID. Two accounts can have the same key.

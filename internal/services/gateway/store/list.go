@@ -102,6 +102,9 @@ func (t *session) list(f Filter, within span) (listPart, error) {
 		found, next = found[:f.Limit], found[f.Limit-1].Seq
 	}
 	shown, err := t.describe(found)
+	if err == nil {
+		err = t.checkQueued(found)
+	}
 	if err == nil && !f.HasUnwitnessed {
 		err = t.maskEnds(found, shown)
 	}

@@ -24,7 +24,7 @@ var ErrLossUnread = fmt.Errorf("%w: the database has lost data of another route,
 
 // markLost makes the route stale, on evidence that no destination can make up at will.
 func (t *session) markLost(why string) {
-	t.state.Stale = cmp.Or(t.state.Stale, why)
+	t.state.Stale, t.state.AwaitsProof = cmp.Or(t.state.Stale, why), false
 	t.exec("INSERT INTO gateway_losses VALUES ($1) ON CONFLICT DO NOTHING", t.store.number)
 }
 

@@ -117,3 +117,20 @@ func (s *Store) Proofs(ctx context.Context, orders []Payment) (map[int64][]clien
 		return proofs, nil
 	})
 }
+
+// Claimants returns a sponsored payment's order, and every other that the database has with its reference.
+func (s *Store) Claimants(ctx context.Context, id ID) ([]client.Authorization, error) {
+	return reading(ctx, s, func(t *session) (orders []client.Authorization, _ error) {
+		p, _, err := t.get(id)
+		if err != nil {
+			return nil, err
+		}
+		rivals, err := t.rivals([]Payment{p}, []claim{s.claimOf(p)})
+		for _, one := range append(rivals[p.Seq], p) {
+			if one.Request.Order != nil {
+				orders = append(orders, *one.Request.Order)
+			}
+		}
+		return orders, err
+	})
+}

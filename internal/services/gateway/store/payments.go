@@ -26,13 +26,16 @@ func (t *session) show(id ID) (payments.Payment, error) {
 	p, described, err := t.get(id)
 	shown := []payments.Payment{described}
 	if err == nil {
-		err = t.maskEnds([]Payment{p}, shown)
+		err = cmp.Or(t.checkQueued([]Payment{p}), t.maskEnds([]Payment{p}, shown))
 	}
 	return shown[0], err
 }
 
 // errRowMissing is for a row that another one names. PostgreSQL takes a page of zeros for an empty one, even with data_checksums.
 var errRowMissing = fmt.Errorf("%w: a payment's status is missing", errCorrupt)
+
+// errStatusesDiffer is for rows that one commit writes. A disk that drops either write returns that row's older version.
+var errStatusesDiffer = fmt.Errorf("%w: a payment's page and its batch have different statuses", errCorrupt)
 
 // Payments returns the payments that have some Seqs, in the same order.
 func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
@@ -124,6 +127,11 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		return nil, errRowMissing
 	} else if err != nil {
 		return nil, err
+	}
+	for seq := range members {
+		if stageOf(members[seq].Progress.Status) != t.slot(seq).stage {
+			return nil, errStatusesDiffer
+		}
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
 		waiting := t.state.Queues[t.slot(p.Seq).queue].Waiting

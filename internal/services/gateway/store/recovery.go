@@ -32,7 +32,7 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.C
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
-		if stale, isUnknown = t.state.checkFresh(), false; stale != nil {
+		if stale, isUnknown = t.state.checkFresh(), false; stale != nil && (!t.state.AwaitsProof || side != Witness) {
 			return nil
 		}
 		next, err := t.batchAfter(side, last.Hash)
@@ -49,7 +49,8 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.C
 		err = s.write(ctx, func(t *session) error {
 			err := check(t) // A recovery may have ended meanwhile.
 			if err == nil && isUnknown {
-				if t.state.Stale = why; side != Witness || t.state.madeAt(shown) > t.state.LinkedAt {
+				t.state.Stale, t.state.AwaitsProof = cmp.Or(t.state.Stale, why), shown == reads.Link{}
+				if side != Witness || t.state.madeAt(shown) > t.state.LinkedAt {
 					t.markLost(why)
 				}
 				stale = t.state.checkFresh()
@@ -105,12 +106,15 @@ func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
 	return err
 }
 
-// Review tells a payment that is in no batch what a recovery has found of it.
+// Review tells a payment what a recovery has found of it.
 func (s *Store) Review(ctx context.Context, id ID, found payment.Event) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
 		if err != nil {
 			return err
+		}
+		if batch := t.slot(p.Seq).batch; batch != NoBatch {
+			return t.update(batch, []Report{{p.Seq, found}}, nil)
 		}
 		return t.tell(p, found, nil)
 	})
@@ -151,7 +155,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 		t.exec("DELETE FROM gateway_losses WHERE route = $1", s.number)
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
-		t.state.Stale, t.state.Receipts = "", receipts{Floor: max(t.now, t.version)}
+		t.state.Stale, t.state.AwaitsProof, t.state.Receipts = "", false, receipts{Floor: max(t.now, t.version)}
 		return nil
 	})
 }

@@ -213,3 +213,16 @@ func TestAnAccountHasItsOwnKeysPaymentsEventsAndLimits(t *testing.T) {
 		f.is(errOf(f.Find(f.Context(), new(""), ofA)), ErrNotFound)
 	})
 }
+
+func TestALostLinkThatIsShownLateStillStopsOtherRoutes(t *testing.T) {
+	f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+	cedar, lost := f.route("cedar"), ok(f.LinkMaker(t.Context()))(reads.LinkHash{})
+	for i, want := range []error{nil, ErrLossUnread} {
+		shown := [...]reads.Link{{}, lost}[i]
+		f.is(f.ExpectLink(t.Context(), Witness, reads.ChainEnd{Hash: lost.Hash(), Block: 1}, "it is unknown", func() reads.Link { return shown }), ErrStale)
+		f.is(cedar.accept(deposit(fmt.Sprint("key ", i)))[0].Err, want)
+	}
+	f.is(f.OverlookLosses(t.Context()), nil)
+	f.is(f.ExpectLink(t.Context(), Witness, reads.ChainEnd{Hash: lost.Hash(), Block: 1}, "it is unknown", func() reads.Link { return lost }), ErrStale)
+	f.is(cedar.accept(deposit("later"))[0].Err, nil)
+}

@@ -18,6 +18,9 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
+	// AwaitsProof means that it is stale on its destination's word, and that the destination has yet to show the link.
+	AwaitsProof bool `json:",omitzero"`
+
 	// Losses rises when the route goes stale, and again when it is recovered.
 	Losses int64 `json:",omitzero"`
 
