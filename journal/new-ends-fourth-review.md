@@ -9,8 +9,8 @@ Nothing was found that takes money or stops a lane. The three findings all conce
 
 | Finding | Proof | State |
 | --- | --- | --- |
-| The mark is a counter on the ledger, so a too-deep reorg that drops an earlier repair drops its mark too. The next repair gives the same mark, and an owner's own transfer that was sent under the dropped one can pay again. It takes two such reorgs, the second reaching back over the first's repair | A Foundry test: snapshot, repair, mark, send with 1 wei, go back, repair, mark, and send the same call again. Both sends succeed | Passed to the contracts' owner |
-| `depositOnward` gives back what is overpaid, and names no repair. So a call that overpays outlasts a mark, although `IOutbox.markFees` says that none does. No fee could stop a parcel that a reorg has put back from being forwarded anew | A Foundry test: the same call with 1 gwei succeeds before and after a mark | Passed to the contracts' owner |
+| The mark is a counter on the ledger, so a too-deep reorg that drops an earlier repair drops its mark too. The next repair gives the same mark, and an owner's own transfer that was sent under the dropped one can pay again. It takes two such reorgs, the second reaching back over the first's repair | A Foundry test: snapshot, repair, mark, send with 1 wei, go back, repair, mark, and send the same call again. Both sends succeed | [Fixed](bugs/fee-mark-1.md) |
+| `depositOnward` gives back what is overpaid, and names no repair. So a call that overpays outlasts a mark, although `IOutbox.markFees` says that none does. No fee could stop a parcel that a reorg has put back from being forwarded anew | A Foundry test: the same call with 1 gwei succeeds before and after a mark | Now in the manuals |
 | The carrier refused a fee at its limit once that had a mark, and the default limit is the highest fee that `trestle init plan` writes | A Go test | [Fixed](bugs/carrier-2.md) |
 
 ## What was checked

@@ -14,6 +14,8 @@ import {Outbox} from "./Outbox.sol";
 abstract contract Settings is IGoverned, IOutbox, Outbox {
     /// @dev The next change has to wait this many blocks, so a mistaken value must not be able to last for ever.
     uint32 private constant MAX_CONFIRMATIONS = 100_000;
+    /// @dev Marks count the days since 4 October 2024, so they stay under 10,000 until 2052.
+    uint256 private constant FIRST_MARK_DAY = 20_000;
 
     address public immutable remote;
     address public immutable remoteToken;
@@ -36,9 +38,13 @@ abstract contract Settings is IGoverned, IOutbox, Outbox {
 
     /// @dev SECURITY: `count` transfers pay whole gwei and `count` marks. Two marks give one sum only if `count` times
     /// their difference is a multiple of a billion, and no transaction holds 100,000 transfers.
+    /// A reorg can drop a mark, and a counter would then repeat it. The next repair is a timelock later, so the day cannot.
     function markFees() external timelocked {
         if (INBOX.repairedAt() == 0) revert NeverRepaired();
-        emit FeesMarked(++_feeMark);
+        uint256 day = Math.saturatingSub(block.timestamp / 1 days, FIRST_MARK_DAY);
+        // forge-lint: disable-next-line(unsafe-typecast)
+        _feeMark = uint24(Math.max(_feeMark + 1, day));
+        emit FeesMarked(_feeMark);
     }
 
     function setConfirmations(uint32[3] calldata newConfirmations) external timelocked {

@@ -58,8 +58,9 @@ abstract contract ReplaysTest is OneEnd {
 
     function testAMarkOutlastsEveryChangeOfTheTerms(uint16 fee) public {
         mend(emptyPlan(end));
-        for (uint256 mark = 1; mark <= 2; mark++) {
+        for (uint256 round; round < 2; round++) {
             govern(end, abi.encodeCall(IOutbox.markFees, ()));
+            uint256 mark = today();
             govern(end, abi.encodeCall(IOutbox.setTerms, terms(1, fee)));
             uint256 due = uint256(fee) * 1 gwei + mark;
             vm.deal(alice, 2 * due);
@@ -69,6 +70,34 @@ abstract contract ReplaysTest is OneEnd {
             vm.assertTrue(isSent);
             vm.assertEq(end.feeFor(UNIT), due);
         }
+    }
+
+    function testARepairAfterAReorgDoesNotRepeatTheMarkThatWasDropped() public {
+        vm.deal(alice, 1 gwei);
+        bytes memory kept = sendCall(bob, UNIT, "a");
+        uint256 fork = vm.snapshotState();
+        mend(emptyPlan(end));
+        govern(end, abi.encodeCall(IOutbox.markFees, ()));
+        (uint256 paid, uint256 time) = (end.feeFor(UNIT), vm.getBlockTimestamp());
+        (bool isSent,) = sendWith(paid, kept);
+        vm.assertTrue(isSent);
+
+        vm.revertToState(fork);
+        vm.warp(time);
+        mend(emptyPlan(end));
+        govern(end, abi.encodeCall(IOutbox.markFees, ()));
+        (isSent,) = sendWith(paid, kept);
+        vm.assertTrue(!isSent, "it paid again");
+    }
+
+    /// @dev A rehearsal's timelock can be shorter than a day.
+    function testASecondMarkOfOneDayIsHigher() public {
+        mend(emptyPlan(end));
+        govern(end, abi.encodeCall(IOutbox.markFees, ()));
+        uint256 first = end.feeFor(UNIT);
+        vm.warp(vm.getBlockTimestamp() - TIMELOCK);
+        govern(end, abi.encodeCall(IOutbox.markFees, ()));
+        vm.assertEq(end.feeFor(UNIT), first + 1);
     }
 
     function testAMarkNeedsTheTimelockAndARepair() public {
@@ -83,12 +112,13 @@ abstract contract ReplaysTest is OneEnd {
     function testASuccessorKeepsTheMark() public {
         mend(emptyPlan(end));
         giveNotice(end, abi.encodeCall(IOutbox.markFees, ()));
+        uint24 mark = today();
         vm.expectEmit(address(end));
-        emit IOutbox.FeesMarked(1);
+        emit IOutbox.FeesMarked(mark);
         callAs(admin, address(end), abi.encodeCall(IOutbox.markFees, ()));
         bool isAtVault = isVault(end);
         move();
-        vm.assertEq(isAtVault ? vault.feeFor(UNIT) : minter.feeFor(UNIT), 1);
+        vm.assertEq(isAtVault ? vault.feeFor(UNIT) : minter.feeFor(UNIT), mark);
     }
 
     function testEachLanesFeeHas56Bits(uint8 lane) public {
@@ -98,6 +128,10 @@ abstract contract ReplaysTest is OneEnd {
         vm.assertEq(abi.encode(end.terms()), abi.encode(wanted));
         wanted.feesGwei[lane % 3]++;
         rejectsChange(address(end), abi.encodeCall(IOutbox.setTerms, wanted), err(IOutbox.FeeOutOfRange.selector));
+    }
+
+    function today() private view returns (uint24) {
+        return uint24(vm.getBlockTimestamp() / 1 days - 20_000);
     }
 
     function sendWith(uint256 value, bytes memory call) private returns (bool, bytes memory) {

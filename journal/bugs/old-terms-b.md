@@ -16,8 +16,8 @@ By reading, a larger cut has the same result once the admin raises the fee back,
 | The repair goes above every fee that the ledger has logged | That needs an unbounded search of logs, and misses a fee that only the lost branch had |
 | `terms` needs `--force` for any change of a fee after a repair | It leaves the repair's own rise, and an admin who must always force learns nothing from it |
 
-**Fix.** Terms are whole gwei, so a fee's last nine digits were free. The new ends keep a *mark* there, in the slot that every transfer reads anyway. `markFees` adds one, nothing lowers it, and a successor takes it over.
-`repair` calls it in place of raising the terms. A call of n transfers pays whole gwei and n marks, so an old payment fits a new mark only if n times their difference is a multiple of a billion. No transaction holds 100,000 transfers, so that takes 10,000 repairs.
+**Fix.** Terms are whole gwei, so a fee's last nine digits were free. The new ends keep a *mark* there, in the slot that every transfer reads anyway. `markFees` raises it, [by the date](fee-mark-1.md), nothing lowers it, and a successor takes it over.
+`repair` calls it in place of raising the terms. A call of n transfers pays whole gwei and n marks, so an old payment fits a new mark only if n times their difference is a multiple of a billion. No transaction holds 100,000 transfers, so that takes a mark of 10,000.
 It does not matter what any branch's fees were, and `terms` needs no `--force` on these ends. A single transfer costs about 130 gas more.
 
 | Also considered | Why not |

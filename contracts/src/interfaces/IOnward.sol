@@ -41,7 +41,7 @@ interface IOnwardDeposits {
 
     /// @notice Deposits the caller's dollars, by allowance and with the default lifetime. Each deposit is refunded to its
     /// own address, which proves nothing about who paid: `Queued` names the caller. The caller gets back what it sent
-    /// beyond the fees.
+    /// beyond the fees. It has no reference, so only a caller that sends the exact fees is protected by `markFees`.
     /// @param transfers 45 bytes each.
     /// @return passedOver The indexes of those whose amount is out of range, whose recipient is a dead end, or whose
     /// refund address is zero.

@@ -55,8 +55,8 @@ interface IOutbox {
     /// @notice Timelocked. Transfers that are already queued are not affected.
     function setTerms(Terms calldata newTerms) external;
 
-    /// @notice Timelocked. Adds a wei to the *mark*, which every fee has on top of its whole gwei, whatever the terms are
-    /// or become. So no transaction that paid its fees before this call can pay them after it. A successor keeps the mark.
+    /// @notice Timelocked. Raises the *mark*, the wei that every fee has on top of its whole gwei, whatever the terms are
+    /// or become. So no transaction that paid exact fees before this call can pay them after it. A successor keeps the mark.
     /// It needs a repair first, so a reader that sees none knows that the mark is zero.
     function markFees() external;
 

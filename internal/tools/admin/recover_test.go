@@ -597,6 +597,7 @@ func TestACutJustBeforeThePauseLetsNoDroppedTransactionPayAgain(t *testing.T) {
 	w.Must(w.mine(theAdmin, cut...))
 	w.send(w.planRepair()...)
 	w.send(w.planResume()...)
+	w.shows("wei on top of every fee")
 	for _, fee := range []uint64{0, 1} {
 		w.carryOut(theAdmin, SetTerms(vault, Terms{Minimum: 5, FeesGwei: &[protocol.Lanes]uint64{fee, fee, fee}}))
 		if err := bridge.Explain(source.Mine(dropped.Txs[0])); err == nil || !strings.Contains(err.Error(), "WrongFee") {

@@ -120,7 +120,7 @@ func repairs(commands []repair.Command, contract *Contract) bool {
 func (r *viewBatch) feeRise() repair.Call {
 	const purpose = "so that no transaction which a reorg dropped can pay again"
 	if r.marksFees() {
-		return repair.Call{To: r.endpoint(), Data: endpoint.PackMarkFees(), Timelocked: true, Summary: "add a wei to every fee for good, " + purpose}
+		return repair.Call{To: r.endpoint(), Data: endpoint.PackMarkFees(), Timelocked: true, Summary: "add some wei to every fee for good, " + purpose}
 	}
 	terms := r.status.Terms
 	for lane := range terms.FeesGwei {

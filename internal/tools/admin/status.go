@@ -124,6 +124,11 @@ func (r *viewBatch) describeSettings() []string {
 		line("room", "%s of the daily cap and %s of the burst", protocol.Amount(caps.DailyRoom[0]), protocol.Amount(caps.BurstRoom[0])),
 		line("deliveries", "checkpoints of %d entries, and %s a block", status.CheckpointSize, deliveries),
 	}
+	if err := r.branch.ReadFeeMark(r.ctx, &status, r.head.Hash); err != nil {
+		lines = append(lines, line("fee mark", "cannot be read: %v", err))
+	} else if status.FeeMark != 0 {
+		lines = append(lines, line("fee mark", "%d wei on top of every fee, since a repair", status.FeeMark))
+	}
 	if status.Tag() != protocol.NoTag {
 		lines = append(lines, line("finality", "every lane waits for the %s block, and for the last lane's confirmations", status.Tag()))
 	}

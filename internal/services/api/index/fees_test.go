@@ -115,6 +115,7 @@ func TestAFeeHasItsMarkThroughAChangeOfTerms(t *testing.T) {
 		f.OnBoth(bridge.Endpoint.PackPause())
 		f.Repair()
 		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackMarkFees()))
+		fee := 3e9 + f.Ashgrove.Tip().Time/86_400 - 20_000
 		f.Resume()
 		f.setFee(3)
 		f.Send(protocol.Deposits, alice, bob, protocol.Unit)
@@ -123,7 +124,7 @@ func TestAFeeHasItsMarkThroughAChangeOfTerms(t *testing.T) {
 		f.Relay()
 		f.tally(2)
 		statement, err := f.statement(alice, always)
-		if f.Must(err); f.transfer(before).FeeWei.Sign() != 0 || f.transfer(after).FeeWei.Uint64() != 3e9+1 || statement.Ashgrove.FeesWei != "3000000001" {
+		if f.Must(err); f.transfer(before).FeeWei.Sign() != 0 || f.transfer(after).FeeWei.Uint64() != fee || statement.Ashgrove.FeesWei != fmt.Sprint(fee) {
 			t.Errorf("the later transfer paid %v, and the statement has %+v", f.transfer(after).FeeWei, statement.Ashgrove)
 		}
 	})

@@ -199,12 +199,13 @@ func TestARepairsMarkDoesNotTakeAFeeOverTheLimit(t *testing.T) {
 	status := must.Get(w.routes[1].Status(protocol.Ashgrove))
 	w.timelocked(1, second.Inbox, bindings.NewInbox().PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, status)))
 	w.timelocked(1, second.Bridge, bridge.Endpoint.PackMarkFees())
+	mark := w.home.Tip().Time/86_400 - 20_000
 	w.asAdmin(second.Bridge, bridge.Endpoint.PackResume(status.LastPause.Id, 0))
 	w.burn(toCedar, carol, 5)
 	w.deliver()
 	w.run(3)
 	w.expect(5, 0)
-	if paid := w.home.Tip().State.GetBalance(second.Bridge).Uint64(); paid != 5*(1_000*params.GWei+1) {
+	if paid := w.home.Tip().State.GetBalance(second.Bridge).Uint64(); paid != 5*(1_000*params.GWei+mark) {
 		t.Errorf("the Vault was paid %d wei", paid)
 	}
 }
