@@ -72,5 +72,5 @@ func (w *world) addToGateway(tables string) {
 	file := w.net.ConfigFile(replicas[0])
 	w.must(os.WriteFile(file, fmt.Appendf(nil, "%s\n%s", must.Get(os.ReadFile(file)), tables), 0o600))
 	w.must(w.net.Process(replicas[0].Name).Restart())
-	w.must(w.net.AwaitReady(w.ctx, replicas, func(string) {}))
+	networktest.Eventually(w.t, func() error { return w.net.Ready(w.t.Context(), replicas[0]) }) // The scenes before may have used up w.ctx.
 }

@@ -113,7 +113,9 @@ func TestTheImageCarriesATransfer(t *testing.T) {
 				t.Log(err)
 			}
 		})
-		networktest.Eventually(t, func() error { return expectStatus(http.MethodOptions, fmt.Sprintf("http://127.0.0.1:%d/readyz", opsPort)) })
+		networktest.Eventually(t, func() error {
+			return expectStatus(http.MethodOptions, fmt.Sprintf("http://127.0.0.1:%d/readyz", opsPort))
+		})
 		inside := read(fmt.Sprintf("/proc/%d/task/%[1]d/children", service.Process.Pid))
 		must.NoError(t, syscall.Kill(must.Get(strconv.Atoi(strings.TrimSpace(inside))), syscall.SIGHUP)) // It must go on serving.
 	}
