@@ -66,7 +66,7 @@ func (d *Dispatcher) campaign(ctx context.Context) {
 	service.Loop(ctx, d.options.Log.With("task", "lease"), nil, standEvery, func(ctx context.Context) error {
 		asking, cancel := context.WithTimeout(ctx, leaseLife)
 		defer cancel()
-		if backlog, err := d.options.Store.Backlog(asking); err != nil || backlog.Leader != "" {
+		if leader, err := d.options.Store.Leader(asking); err != nil || leader != "" {
 			takenAt = time.Now()
 			return err
 		} else if (!d.reachesLedgers() || d.hasGivenWay()) && time.Since(takenAt) < headStart {

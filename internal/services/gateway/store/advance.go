@@ -29,7 +29,7 @@ const NoBatch = 0
 // Record stores what some reports make of the members of a batch, or of payments in NoBatch. It passes over one that has moved on, so it
 // may be repeated.
 func (term *Term) Record(ctx context.Context, number int64, reports []Report) error {
-	b := new(Batch)
+	b, reports := new(Batch), slices.Clone(reports)
 	var unsound error
 	if number == NoBatch { // Only a denial among these ends a payment.
 		unsound = term.store.checkDepartures(ctx, seqsIn(slices.DeleteFunc(slices.Clone(reports), func(r Report) bool {
@@ -37,11 +37,11 @@ func (term *Term) Record(ctx context.Context, number int64, reports []Report) er
 			return !is || screened.Action != payments.Deny
 		})))
 	}
-	return term.writeAfter(ctx, func(t *session) {
+	return term.together(ctx, part{batch: number, queueReads: func(t *session) {
 		if t.queueSlots(seqsIn(reports)); number != NoBatch {
 			t.queueBatch(b, number)
 		}
-	}, func(t *session) error {
+	}, do: func(t *session) error {
 		err := b.checkFound()
 		if number == NoBatch {
 			err = cmp.Or(t.state.checkFresh(), term.checkHistory(t), unsound)
@@ -50,7 +50,7 @@ func (term *Term) Record(ctx context.Context, number int64, reports []Report) er
 			return err
 		}
 		return t.record(b, reports, nil)
-	})
+	}})
 }
 
 // Record is Term.Record for a program that need not lead.

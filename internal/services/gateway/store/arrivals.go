@@ -221,7 +221,7 @@ func (s *Store) catchUp(ctx context.Context) error {
 }
 
 // readCaughtUp is read, of a queue that has all that was acknowledged for some queues before the call.
-func (s *Store) readCaughtUp(ctx context.Context, queues int64, do func(*session) error) error {
+func (s *Store) readCaughtUp(ctx context.Context, queues int64, catchUp func(context.Context) error, do func(*session) error) error {
 	var isBehind bool
 	err := s.readAfter(ctx, func(t *session) {
 		t.queue(func(scanner) error { isBehind = true; return nil }, "SELECT 1 FROM gateway_arrivals WHERE "+isPending+" AND queues & $1 <> 0 LIMIT 1", queues)
@@ -234,7 +234,7 @@ func (s *Store) readCaughtUp(ctx context.Context, queues int64, do func(*session
 	if err != nil || !isBehind {
 		return err
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := catchUp(ctx); err != nil {
 		return err
 	}
 	return s.read(ctx, do)

@@ -15,18 +15,20 @@ import (
 // Seal stores all of the batches and verdicts, or none, and returns the batches with their numbers. It returns ErrChanged if a
 // payment is no longer queued, or a link does not follow the end of its chain.
 func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict) ([]Batch, error) {
-	sealed, seqs := slices.Clone(batches), mapped(verdicts, func(v Verdict) int64 { return v.Seq })
-	for i := range sealed {
-		sealed[i].Members = slices.Clone(sealed[i].Members)
-		seqs = append(seqs, sealed[i].seqs()...)
+	var sealed []Batch
+	seqs := mapped(verdicts, func(v Verdict) int64 { return v.Seq })
+	for i := range batches {
+		seqs = append(seqs, batches[i].seqs()...)
 	}
 	unsound := term.store.checkDepartures(ctx, seqs)
-	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
+	err := term.together(ctx, part{queueReads: func(t *session) { t.queueSlots(seqs) }, do: func(t *session) error {
 		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), unsound); err != nil {
 			return err
 		}
+		sealed = slices.Clone(batches)
 		for i := range sealed {
 			b := &sealed[i]
+			b.Members = slices.Clone(b.Members)
 			if err := t.seal(b, false); err != nil {
 				return err
 			}
@@ -38,7 +40,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 			}
 		}
 		return t.judge(verdicts)
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -84,16 +86,18 @@ func (t *session) sealAlone(p Payment, as payments.Progress) error {
 
 // Carried records that nothing is left to send for a batch, and puts its unpaid members back in their queue.
 func (term *Term) Carried(ctx context.Context, number int64, unpaid []int64) error {
-	return term.write(ctx, func(t *session) error { return t.carried(number, unpaid) })
+	b := new(Batch)
+	return term.together(ctx, part{batch: number, queueReads: func(t *session) { t.queueBatch(b, number) }, do: func(t *session) error {
+		if err := b.checkFound(); err != nil {
+			return err
+		}
+		return t.carried(b, unpaid)
+	}})
 }
 
-func (t *session) carried(number int64, unpaid []int64) error {
-	b, err := t.batch(number)
-	if err != nil {
-		return err
-	}
+func (t *session) carried(b *Batch, unpaid []int64) error {
 	b.IsCarried = true
-	return t.record(&b, Reports(unpaid, payment.Returned{}), nil)
+	return t.record(b, Reports(unpaid, payment.Returned{}), nil)
 }
 
 // endOf returns the present time if nothing is left to do for a batch, and otherwise 0.

@@ -82,10 +82,11 @@ const dispatching = "dispatch"
 // Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
 type Term struct {
 	holder
-	// heads has what Queued last returned for each queue, so that a payment that waits is read once.
+	waiting waitingParts
 	// hasAccounts is what HasAccounts returns.
 	hasAccounts atomic.Bool
-	heads       [len(Queues)]atomic.Pointer[queueHead]
+	// heads has what Queued last returned for each queue, so that a payment that waits is read once.
+	heads [len(Queues)]atomic.Pointer[queueHead]
 	// firstPages has each queue's FirstPage, as it was then.
 	firstPages [len(Queues)]atomic.Int64
 	// hasFound says whether gateway_found had rows at that time.
@@ -105,6 +106,18 @@ func (s *Store) Lease(ctx context.Context, replica string, life time.Duration) (
 	return term, nil
 }
 
+// Leader returns the replica whose lease is running, or "".
+func (s *Store) Leader(ctx context.Context) (string, error) {
+	return reading(ctx, s, func(t *session) (string, error) { return t.leader(), nil })
+}
+
+func (t *session) leader() string {
+	if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
+		return held.Replica
+	}
+	return ""
+}
+
 // queueHead is the result of reading a queue.
 type queueHead struct {
 	payments []Payment
@@ -114,10 +127,10 @@ type queueHead struct {
 // Renew makes the lease last for its whole life again. It returns ErrNotLeader if the term is over.
 func (term *Term) Renew(ctx context.Context) error {
 	var firsts [len(Queues)]firstPage
-	return term.writeAfter(ctx, func(t *session) { term.queueFirstPages(t, &firsts) }, func(t *session) error {
+	return term.together(ctx, part{isFirst: true, queueReads: func(t *session) { term.queueFirstPages(t, &firsts) }, do: func(t *session) error {
 		t.raiseFirstPages(firsts)
 		return term.checkHistory(t)
-	})
+	}})
 }
 
 func (term *Term) checkHistory(t *session) error {

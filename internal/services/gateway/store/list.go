@@ -71,7 +71,7 @@ func (s *Store) listPart(ctx context.Context, f Filter) (part listPart, _ error)
 	if f.Search != (Search{}) { // It may lag, and so never needs the route's lock.
 		awaited = 0
 	}
-	err = s.readCaughtUp(ctx, awaited, func(t *session) (err error) {
+	err = s.readCaughtUp(ctx, awaited, s.catchUp, func(t *session) (err error) {
 		part, err = t.list(f, within)
 		return err
 	})

@@ -84,9 +84,7 @@ func (t *session) backlog(arrivals []arrival) (Backlog, error) {
 		return Backlog{}, err
 	}
 	backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: max(t.lack().Unlinked, atHome) > mostUnlinked}
-	if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
-		backlog.Leader = held.Replica
-	}
+	backlog.Leader = t.leader()
 	for queue, sum := range t.state.Queues {
 		backlog.Queues[queue] = QueueBacklog{
 			Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
@@ -125,7 +123,7 @@ func (term *Term) Queued(ctx context.Context, queue Queue, limit int) (first []P
 // readQueue runs a read of a queue's payments, which may replace what is known of it.
 func (term *Term) readQueue(ctx context.Context, queue Queue, read func(t *session, known *queueHead) error) error {
 	known := cmp.Or(term.heads[queue].Load(), new(queueHead))
-	return term.store.readCaughtUp(ctx, 1<<queue, func(t *session) error {
+	return term.store.readCaughtUp(ctx, 1<<queue, term.catchUp, func(t *session) error {
 		if t.state.Leases[dispatching].Token != term.token {
 			return ErrNotLeader
 		}
@@ -199,6 +197,7 @@ func (t *session) queuedSeqs(queue Queue, after int64, count int) (seqs []int64,
 type firstPage struct{ from, found int64 }
 
 func (term *Term) queueFirstPages(t *session, firsts *[len(Queues)]firstPage) {
+	clear(firsts[:])
 	for queue := range firsts {
 		own := &firsts[queue]
 		if head := term.heads[queue].Load(); head != nil && len(head.payments) > 0 { // An empty queue gets its FirstPage from its next payment.
@@ -220,8 +219,8 @@ func (t *session) raiseFirstPages(firsts [len(Queues)]firstPage) {
 
 // SetWaiting says why the payments of a queue cannot go now. A zero reason says that they can.
 func (term *Term) SetWaiting(ctx context.Context, queue Queue, reason payments.Reason) error {
-	return term.write(ctx, func(t *session) error {
+	return term.together(ctx, part{do: func(t *session) error {
 		t.state.Queues[queue].Waiting = reason
 		return nil
-	})
+	}})
 }

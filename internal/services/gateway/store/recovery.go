@@ -80,7 +80,9 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 			booked.widenGap(found[i].Block, to.Cut.Block)
 		}
 		for number, seqs := range unpaid {
-			if err := t.carried(number, seqs); err != nil {
+			if b, err := t.batch(number); err != nil {
+				return err
+			} else if err := t.carried(&b, seqs); err != nil {
 				return err
 			}
 		}

@@ -221,7 +221,7 @@ func (s *Store) Lack(ctx context.Context) (Lack, error) {
 		return Lack{}, nil
 	}
 	var lack Lack
-	err := s.readCaughtUp(ctx, ofRefusals, func(t *session) error {
+	err := s.readCaughtUp(ctx, ofRefusals, s.catchUp, func(t *session) error {
 		lack = t.lack()
 		return nil
 	})
