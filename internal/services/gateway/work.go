@@ -91,7 +91,12 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 			together(ctx, dispatcher.Run, func(ctx context.Context) { w.serve(ctx, route) })
 		},
 		w.every(backlogEvery, "health", func(ctx context.Context) error { return w.writes.set(db.Check(ctx)) }),
-		w.every(backlogEvery, "indexes", db.MergeIndexes),
+		w.every(backlogEvery, "indexes", func(ctx context.Context) error {
+			if leader := route.Backlog().Leader; leader != "" && leader != replicaName { // It would only wait for the leader's merges.
+				return nil
+			}
+			return db.MergeIndexes(ctx)
+		}),
 		w.every(balancesEvery, "balances", func(ctx context.Context) error { return w.ledgers.set(own.refresh(ctx)) }),
 		w.every(pruneEvery, "pruning", func(ctx context.Context) error {
 			if own.describe() == nil { // The store has no ledger's time yet.

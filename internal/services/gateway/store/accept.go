@@ -107,6 +107,12 @@ var errNeedsLock = errors.New("it has no receipt that it can build on")
 
 // attempt answers those of some candidates that it can, or changes none of them.
 func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
+	select {
+	case s.accepting <- struct{}{}:
+		defer func() { <-s.accepting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	copies := mapped(candidates, func(c *candidate) *candidate { return new(*c) })
 	d := newDecision()
 	var signed *session

@@ -140,8 +140,10 @@ func (t *session) advance(b *Batch, reports []Report, tooLate error) (left int, 
 
 // states returns those of some payments that are in a batch, or are to join it. For a zero batch, it returns those that are in none.
 func (t *session) states(b *Batch, reports []Report) (map[int64]*payment.State, error) {
-	if err := t.loadSlots(seqsIn(reports)...); err != nil {
-		return nil, err
+	if t.queueSlots(seqsIn(reports)) { // Otherwise the writes that are queued can travel with the commit.
+		if err := t.flush(); err != nil {
+			return nil, err
+		}
 	}
 	states, members := make(map[int64]*payment.State, len(reports)), b.membersBySeq()
 	var judged, mayEnd []int64

@@ -58,7 +58,7 @@ func (k kept) mostOf(r *run) int64 {
 	return int64(end-first) * mostOfPage
 }
 
-// MergeIndexes keeps the route's indexes quick to read. Replicas call it several times a second. It has a lock of its own, for
+// MergeIndexes keeps the route's indexes quick to read. One replica calls it several times a second. It has a lock of its own, for
 // which no other write to PostgreSQL waits.
 func (s *Store) MergeIndexes(ctx context.Context) error { return s.mergeIndexes(ctx, false) }
 

@@ -113,7 +113,8 @@ func (t *session) loadSlots(seqs ...int64) error {
 	return t.flush()
 }
 
-func (t *session) queueSlots(seqs []int64) {
+// queueSlots reports whether it had to ask for any.
+func (t *session) queueSlots(seqs []int64) bool {
 	var missing []int64
 	for _, seq := range seqs {
 		if t.pages[seq/pageSize] == nil {
@@ -123,6 +124,7 @@ func (t *session) queueSlots(seqs []int64) {
 	if slices.Sort(missing); len(missing) > 0 {
 		t.queuePages(new([]*page), "number = ANY($1)", slices.Compact(missing))
 	}
+	return len(missing) > 0
 }
 
 func (t *session) slot(seq int64) slot {

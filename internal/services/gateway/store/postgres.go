@@ -33,10 +33,11 @@ const (
 		CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END`
 
 	// evictFrozen ends each session that is writing, if it has been waiting for its client. No timeout of the server covers
-	// a client that froze halfway through sending a statement or receiving its rows.
+	// a client that froze halfway through sending a statement or receiving its rows. A client that is only short of CPU looks the same,
+	// and would have to do its work again. So it gets most of a lease, unless an acceptance ($1) may be waiting for a row that it has written.
 	evictFrozen = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
 		AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1953654131 AND granted)
-		AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '700ms'`
+		AND wait_event_type = 'Client' AND state_change < clock_timestamp() - CASE WHEN $1 AND backend_xid IS NOT NULL THEN interval '700ms' ELSE interval '2s' END`
 
 	lockNotAvailable, undefinedTable, undefinedColumn = "55P03", "42P01", "42703"
 )
@@ -47,10 +48,12 @@ type postgresTransaction struct {
 	queued pgx.Batch
 	// hasBegun means that a flush has succeeded, so the transaction has the lock that it began with.
 	hasBegun bool
+	// askedAt is when the server was last given something to answer.
+	askedAt *time.Time
 }
 
 // onPostgres runs do again if it has not got its lock. Its first flush has then failed.
-func onPostgres(ctx context.Context, pool *sql.DB, how access, do func(transaction) error) error {
+func onPostgres(ctx context.Context, pool *sql.DB, how access, askedAt *time.Time, do func(transaction) error) error {
 	pooled, err := pool.Conn(ctx)
 	if err != nil {
 		return err
@@ -58,12 +61,12 @@ func onPostgres(ctx context.Context, pool *sql.DB, how access, do func(transacti
 	defer pooled.Close()
 	return pooled.Raw(func(driver any) error {
 		for {
-			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn()}
+			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn(), askedAt: askedAt}
 			failure := t.run(how, do)
 			if !hasCode(failure, lockNotAvailable) {
 				return failure
 			}
-			if _, err := t.conn.Exec(ctx, evictFrozen); err != nil {
+			if _, err := t.conn.Exec(ctx, evictFrozen, how == optimistic); err != nil {
 				return fmt.Errorf("end the session of a frozen replica: %w", err)
 			} else if t.hasBegun {
 				return failure
@@ -149,6 +152,7 @@ func (t *postgresTransaction) flush() error {
 	if t.queued = (pgx.Batch{}); queued.Len() == 0 {
 		return nil
 	}
+	*t.askedAt = time.Now()
 	err := t.conn.SendBatch(t.ctx, &queued).Close()
 	t.hasBegun = t.hasBegun || err == nil
 	return err

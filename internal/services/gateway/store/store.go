@@ -16,6 +16,9 @@ import (
 
 const readConnections, writeConnections = 8, 12
 
+// acceptConnections leaves the other connections for writing to the sending of payments, which a crowd of new ones must not hold up.
+const acceptConnections = writeConnections / 2
+
 // The errors that callers act on. After any other error from a write, the write may or may not have been committed.
 var (
 	ErrForeign        = errors.New("this gateway cannot use the database")
@@ -49,6 +52,8 @@ type DB struct {
 	// served has the routes that Route has opened, and others those that have only been read, by their numbers.
 	served, others map[int64]*Store
 
+	// accepting has a place for each attempt of Accept, on all routes together.
+	accepting chan struct{}
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered atomic.Int64
 
@@ -72,6 +77,7 @@ func connect(location string, checksPages bool) (*DB, error) {
 	}
 	db := &DB{db: pools, process: shortOfText(rand.Text()), served: map[int64]*Store{}, others: map[int64]*Store{}, feedWrites: make(chan *feedWrite)}
 	db.base, db.readingDirectory = db.view(0, listing{}), make(chan struct{}, 1)
+	db.accepting = make(chan struct{}, acceptConnections)
 	db.background, db.stop = context.WithCancel(context.Background())
 	return db, nil
 }

@@ -73,11 +73,11 @@ func (s *Store) transact(ctx context.Context, how access, do func(*session) erro
 		pool = s.db.Reader
 	}
 	if s.db.IsPostgres {
-		began, answered := time.Now(), s.answered.Load()
-		err := onPostgres(ctx, pool, how, run)
+		askedAt, answered := time.Now(), s.answered.Load()
+		err := onPostgres(ctx, pool, how, &askedAt, run)
 		if err == nil {
 			s.answered.Add(1)
-		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && isSilence(time.Since(began), s.answered.Load() > answered) {
+		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && isSilence(time.Since(askedAt), s.answered.Load() > answered) {
 			s.db.Reconnect()
 		}
 		return err
@@ -93,7 +93,7 @@ func (s *Store) transact(ctx context.Context, how access, do func(*session) erro
 	return onSQLite(ctx, s.db, pool, how, run)
 }
 
-// isSilence tells a host that may be gone from a caller that came with little of its time left.
+// isSilence tells a host that may be gone from a caller that had little of its time left when it last asked.
 func isSilence(waited time.Duration, hasAnsweredOthers bool) bool {
 	return waited >= 2*time.Second || waited >= 200*time.Millisecond && !hasAnsweredOthers
 }
