@@ -44,6 +44,11 @@ func findCommand() *cobra.Command {
 				return err
 			}
 			found, err := findPayments(ctx, gateway, text, limit+1)
+			if slices.Contains(account.APIKey.Scopes, "owner") && payments.CheckKey(text) == nil {
+				keyed, failure := findByPartnersKeys(ctx, gateway, flags, text)
+				found, err = append(found, keyed...), errors.Join(err, failure)
+			}
+			found = newestFirst(found)
 			if err == nil && len(found) == 0 {
 				err = fmt.Errorf("no payment that this API key may see matches %q; the gateway keeps an ended one only for its retention", text)
 			}
@@ -91,13 +96,41 @@ func findPayments(ctx context.Context, gateway *payments.Client, text string, mo
 			found, count, filter.Cursor = append(found, page.Payments...), count+len(page.Payments), page.Next
 		}
 	}
+	return found, err
+}
+
+// findByPartnersKeys asks as each account, since each has its own idempotency keys.
+func findByPartnersKeys(ctx context.Context, owner *payments.Client, flags gatewayFlags, key string) (found []payments.Payment, _ error) {
+	for page, isFirst := (payments.ManagedAccounts{}), true; isFirst || page.Next != ""; isFirst = false {
+		var err error
+		if page, err = owner.ListAccounts(ctx, page.Next); err != nil {
+			return found, err
+		}
+		for i := range page.Accounts {
+			flags.account = page.Accounts[i].Name
+			partner, err := flags.open("")
+			if err != nil {
+				return found, err
+			}
+			own, err := partner.List(ctx, payments.Filter{IdempotencyKey: key})
+			partner.Close()
+			if found = append(found, own.Payments...); err != nil {
+				return found, fmt.Errorf("the account %s: %w", flags.account, err)
+			}
+		}
+	}
+	return found, nil
+}
+
+// newestFirst also drops repeats.
+func newestFirst(found []payments.Payment) []payments.Payment {
 	slices.SortFunc(found, func(a, b payments.Payment) int {
 		if order := b.Created.Compare(a.Created); order != 0 {
 			return order
 		}
 		return strings.Compare(a.ID, b.ID)
 	})
-	return slices.CompactFunc(found, func(a, b payments.Payment) bool { return a.ID == b.ID }), err
+	return slices.CompactFunc(found, func(a, b payments.Payment) bool { return a.ID == b.ID })
 }
 
 func meaningsOf(text string) []payments.Filter {

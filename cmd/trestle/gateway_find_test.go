@@ -52,3 +52,29 @@ func TestFindTellsWhereAPaymentsMoneyIsAndWhatComesNext(t *testing.T) {
 		t.Errorf("for no match it says %v", err)
 	}
 }
+
+func TestTheOwnerFindsAPartnersPaymentByItsIdempotencyKey(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = payments.Page{}
+		switch query := r.URL.Query(); {
+		case r.URL.Path == "/v1/account":
+			answer = payments.Account{APIKey: payments.APIKey{Scopes: []string{"owner"}}}
+		case r.URL.Path == "/v1/accounts" && !query.Has("cursor"):
+			answer = payments.ManagedAccounts{Accounts: []payments.ManagedAccount{{Name: "acme"}}, Next: "acme"}
+		case r.URL.Path == "/v1/accounts":
+			answer = payments.ManagedAccounts{Accounts: []payments.ManagedAccount{{Name: "bolt"}}}
+		case query.Get("idempotency_key") == "k2" && r.Header.Get(payments.AccountHeader) == "bolt":
+			answer = payments.Page{Payments: []payments.Payment{{ID: "pay_2", Account: "bolt"}}}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer gateway.Close()
+	t.Setenv("TRESTLE_API_KEY", "secret")
+	var out bytes.Buffer
+	command := findCommand()
+	command.SetArgs([]string{"--gateway", gateway.URL, "k2"})
+	command.SetOut(&out)
+	if err := command.Execute(); err != nil || !strings.Contains(out.String(), "pay_2") {
+		t.Errorf("it says %q and %v", &out, err)
+	}
+}

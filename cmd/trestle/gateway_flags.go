@@ -15,6 +15,8 @@ import (
 type gatewayFlags struct {
 	urls       []string
 	apiKeyFile string
+	// account is the one that an owner's client acts for. No flag sets it.
+	account string
 }
 
 // register adds the flags. The purpose begins the help of --gateway, as in "ask".
@@ -34,5 +36,5 @@ func (g *gatewayFlags) open(route string) (_ *payments.Client, err error) {
 	if len(secret) == 0 {
 		return nil, errors.New("--gateway needs an API key, in --api-key-file or $TRESTLE_API_KEY")
 	}
-	return payments.Open(payments.Config{URLs: g.urls, Route: route, APIKey: strings.TrimSpace(string(secret))})
+	return payments.Open(payments.Config{URLs: g.urls, Route: route, Account: g.account, APIKey: strings.TrimSpace(string(secret))})
 }

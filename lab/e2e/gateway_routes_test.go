@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/scenario"
@@ -40,7 +41,7 @@ func TestAGatewayPaysOnOneRouteWhileTheFirstIsDownAndAKeyPaysOnOneRouteOnly(t *t
 
 	first := pay("first", "")
 	onward := payments.Request{Onward: "Cedar", Recipient: common.Address{0x5f}, Amount: 2 * dollar}
-	stock := payments.Request{Recipient: first.Sender, Amount: 3 * dollar}
+	stock := payments.Request{Recipient: first.Sender, Amount: 4 * dollar}
 	must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "stock", stock)).ID))
 	refused := must.Get(gateway.Create(w.ctx, "refused", payments.Request{Onward: "cedar", Recipient: scenario.Refused(protocol.Brindle)[0], Amount: dollar}))
 	arrived := must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "onward", onward)).ID))
@@ -73,5 +74,21 @@ func TestAGatewayPaysOnOneRouteWhileTheFirstIsDownAndAKeyPaysOnOneRouteOnly(t *t
 	}
 	if again := pay("second", "cedar"); again.Transfer != second.Transfer {
 		t.Errorf("it was %v, and is now %v", second.Transfer, again.Transfer)
+	}
+
+	// A reorg of the last ledger alone, which is deeper than any lane waits, moves one onward payment's mint and spares the other's.
+	erased := must.Get(gateway.Wait(w.ctx, must.Get(gateway.Create(w.ctx, "erased", payments.Request{Onward: "cedar", Recipient: onward.Recipient, Amount: dollar})).ID))
+	cedar := w.net.On(1).Ledger(protocol.Brindle)
+	height := must.Get(cedar.Halt(w.ctx, true)).Head.Number
+	must.Get(cedar.Reorg(w.ctx, control.Reorg{Depth: int(height-erased.Destination.Block) + 1, DropShare: 1}))
+	must.Get(cedar.Halt(w.ctx, false))
+	networktest.Eventually(t, func() error {
+		if now := must.Get(gateway.Get(w.ctx, erased.ID)); now.Reason.Code != "in_doubt" {
+			return fmt.Errorf("the erased payment is %+v", now.Progress)
+		}
+		return nil
+	})
+	if spared := must.Get(gateway.Get(w.ctx, arrived.ID)); spared.Reason.Code != "" {
+		t.Errorf("the earlier onward payment has the reason %v", spared.Reason)
 	}
 }

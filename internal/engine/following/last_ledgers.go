@@ -27,6 +27,25 @@ type lastLedger struct {
 	until time.Time
 }
 
+// LastLedger returns the view of another route's destination by which the Tracker now follows onward transfers, or nil if it cannot be read.
+func (t *Tracker) LastLedger(ctx context.Context, chainID uint64) *reading.View {
+	_, view := t.last.reach(ctx, t.client, chainID)
+	return view
+}
+
+// reach is look for the route that leads to a chain, whose client it also returns.
+func (all *lastLedgers) reach(ctx context.Context, from *Follower, chainID uint64) (*Follower, *reading.View) {
+	route, isKnown := from.Network.RouteTo(chainID)
+	if !isKnown {
+		return nil, nil
+	}
+	client, err := from.on(route)
+	if err != nil {
+		return nil, nil
+	}
+	return client, all.look(ctx, client)
+}
+
 // look returns a recent block of a route's destination, or nil. However many callers there are, a dead ledger holds them up once in a rest.
 func (all *lastLedgers) look(ctx context.Context, route *Follower) *reading.View {
 	kept, _ := all.byRoute.LoadOrStore(route.Route.Name, new(lastLedger))

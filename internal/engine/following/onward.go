@@ -84,15 +84,7 @@ func (tr *tracer) secondLeg(ctx context.Context, chainID uint64, forwarded bridg
 
 // across returns a tracer of another route that reads Ashgrove at the same block, or nil.
 func (tr *tracer) across(ctx context.Context, chainID uint64) *tracer {
-	route, isKnown := tr.client.Network.RouteTo(chainID)
-	if !isKnown {
-		return nil
-	}
-	client, err := tr.client.on(route)
-	if err != nil {
-		return nil
-	}
-	last := cmp.Or(tr.lastLedgers, new(lastLedgers)).look(ctx, client)
+	client, last := cmp.Or(tr.lastLedgers, new(lastLedgers)).reach(ctx, tr.client, chainID)
 	if last == nil {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"trestle.example/trestle/client/payments"
@@ -22,6 +23,10 @@ func (g *gateway) admit(ctx context.Context, direction protocol.Direction, rows 
 	for _, row := range rows {
 		if key.MaxAmount != 0 && row.Amount > key.MaxAmount {
 			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the API key %q may pay at once, %s", row.Amount, key.Name, key.MaxAmount)})
+		} else if most := g.account.Limits.MaxAmount; most != nil && row.Amount > *most {
+			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the account may pay at once, %s", row.Amount, most)})
+		} else if key.Account != "" && !strings.HasPrefix(row.Reference, key.Account+"/") {
+			problems = append(problems, Problem{row.Number, fmt.Sprintf("the API key is a partner's, so the reference must begin with %q", key.Account+"/")})
 		}
 	}
 	if len(problems) > 0 {
@@ -43,6 +48,10 @@ func (g *gateway) admit(ctx context.Context, direction protocol.Direction, rows 
 	room, limit := spare-min(spare, queued), fmt.Sprintf("the gateway has already queued %s of the %s that it can spend", queued, spare)
 	if left := key.DailyAmount - min(key.DailyAmount, now.APIKey.SpentToday); key.DailyAmount != 0 && left < room {
 		room, limit = left, fmt.Sprintf("the API key %q may pay %s a day, of which %s is left today (UTC)", key.Name, key.DailyAmount, left)
+	}
+	if daily := now.Limits.DailyAmount; daily != nil && *daily-min(*daily, now.SpentToday) < room {
+		room = *daily - min(*daily, now.SpentToday)
+		limit = fmt.Sprintf("the account may pay %s a day, of which %s is left today (UTC)", daily, room)
 	}
 	if err = g.fitNew(ctx, direction, rows, room); errors.Is(err, errNoRoom) {
 		due, _ := Tally(rows)

@@ -322,3 +322,15 @@ func TestARowWhoseRivalCannotBeFollowedSpendsOneKey(t *testing.T) {
 		t.Errorf("the row is %+v: %v", row.Outcome, err)
 	}
 }
+
+func TestAFileThatIsOverTheLimitsOfTheKeysAccountIsRefusedWhole(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.request("earlier today", ben, 10, "other")
+		owner := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "owner", HTTP: &http.Client{Transport: o.wire}}))
+		must.Get(owner.UpdateAccount(o.ctx, payments.MainAccount, payments.AccountUpdate{Limits: &payments.Limits{MaxAmount: new(9 * dollar), DailyAmount: new(20 * dollar)}}))
+		o.Channel.(*gateway).account = must.Get(o.caller().Account(o.ctx))
+		o.refuses("ANA,9,a\nBEN,8,b\n", "the account may pay 20 a day, of which 10 is left")
+		o.refuses("ANA,10,a\n", "more than the account may pay at once")
+	})
+}

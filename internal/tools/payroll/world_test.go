@@ -90,7 +90,10 @@ func (o *office) useGatewayIn(folder string, queue int) {
 	}
 	o.gateway = intake.New(intake.Options{
 		DB: route.Store.DB, Network: protocol.Network{route.Route}, Routes: []*intake.Route{route},
-		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
+		APIKeys: []intake.APIKey{
+			{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily},
+			{Name: "owner", SHA256: intake.HashSecret("owner"), Scopes: []intake.Scope{intake.Owner}},
+		},
 		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 	})
 	o.wire = wire{o.gateway, o.gateway.Handler()}

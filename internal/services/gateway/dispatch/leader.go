@@ -103,6 +103,9 @@ func (l *leader) start(ctx context.Context) error {
 	}
 	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "carry"), 250*time.Millisecond, l.storeCarried) })
 	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "recheck"), recheckEvery, l.recheck) })
+	if len(l.options.Client.Network) > 1 {
+		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "recheck"), recheckEvery, l.recheckOnward) })
+	}
 	if l.options.Followed != nil {
 		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), reportFollowedEvery, l.reportFollowed) })
 	}

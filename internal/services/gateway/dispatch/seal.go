@@ -219,6 +219,8 @@ func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Paymen
 			reason = forNodes
 		}
 		err = q.setWaiting(ctx, reason)
+	case len(queued) == 0: // Each account that has any has its share in flight.
+		q.screening, err = nil, q.setWaiting(ctx, forBlocks)
 	case isEarly:
 		queued = queued[:len(queued)-len(queued)%q.full]
 	case q.screening != nil:

@@ -24,7 +24,8 @@ type Caller struct {
 	// isUnconfirmed means that it is the owner, and may only manage accounts until it has confirmed them.
 	isUnconfirmed bool
 	server        *Server
-	cursorSecret  string
+	// all is the list of accounts by which it was identified.
+	all directory
 }
 
 // credentials are what a request says of its caller.
@@ -94,7 +95,7 @@ func (s *Server) identifyWithin(ctx context.Context, given credentials, age time
 	if key == nil || !key.Revoked.IsZero() {
 		return nil, unauthorized
 	}
-	c := &Caller{APIKey: apiKeyOf(key), credentials: given, isUnconfirmed: all.isUnconfirmed(), server: s, cursorSecret: all.Secret}
+	c := &Caller{APIKey: apiKeyOf(key), credentials: given, isUnconfirmed: all.isUnconfirmed(), server: s, all: all}
 	account := all.account(cmp.Or(given.actsFor, key.Account))
 	switch {
 	case c.isUnconfirmed && !c.IsOwner():

@@ -22,7 +22,7 @@ func (s *Server) listSealed(ctx context.Context, input *listInput) (payments.Pag
 	if caller.Account == "" {
 		return s.list(ctx, input)
 	}
-	key := sha256.Sum256([]byte(caller.cursorSecret + caller.Account))
+	key := sha256.Sum256([]byte(caller.all.Secret + caller.Account))
 	box := must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
 	if input.Cursor != "" {
 		sealed, _ := base64.RawURLEncoding.DecodeString(input.Cursor) // Open finds any error.

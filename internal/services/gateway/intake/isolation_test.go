@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -186,5 +187,38 @@ func TestTheOwnerSeesAllAccountsOrOne(t *testing.T) {
 	}
 	if found := must.Get(asRival.List(t.Context(), payments.Filter{IdempotencyKey: "key"})).Payments; len(found) != 1 || found[0].ID != id {
 		t.Errorf("the rival's key finds %v", found)
+	}
+}
+
+func TestAnUnsignedCopyOfAnOrderNeitherBlocksNorFindsAnotherAccounts(t *testing.T) {
+	f := newFixture(t, withAccounts)
+	copyOf := func(signed payments.Request) payments.Request {
+		copied := payments.Request{Order: new(*signed.Order), ContractAccount: true}
+		copied.Order.Signature = []byte{1}
+		return copied
+	}
+	early, late := signedBurn(1), signedBurn(2)
+	must.Get(f.as("all").Create(t.Context(), "early", early))
+	if _, err := f.as("rival").Create(t.Context(), "probe", copyOf(early)); err != nil {
+		t.Errorf("the rival has learned of the order: %v", err)
+	}
+	must.Get(f.as("rival").Create(t.Context(), "block", copyOf(late)))
+	if _, err := f.as("all").Create(t.Context(), "late", late); err != nil {
+		t.Errorf("the rival has kept the order out: %v", err)
+	}
+}
+
+func TestTheCompanysKeyCannotUseAPartnersLedgerReferences(t *testing.T) {
+	f := newFixture(t, withAccounts)
+	under := func(text string) payments.Request {
+		return payments.Request{Recipient: carol, Amount: protocol.Unit, LedgerReference: text}
+	}
+	for text, want := range map[string]error{"rival/7": payments.InvalidRequest, "invoices/7": nil, "main/7": nil, "rival": nil} {
+		if _, err := f.as("all").Create(t.Context(), text, under(text)); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", text, err)
+		}
+	}
+	if _, err := f.as("rival").Create(t.Context(), "own", under("rival/7")); err != nil {
+		t.Errorf("the partner's own reference gets %v", err)
 	}
 }

@@ -110,7 +110,16 @@ func (s *Server) edit(ctx context.Context, input Repeatable, action, name string
 
 func (s *Server) afterEdit(ctx context.Context, entry payments.AccountChange, err error) error {
 	if err == nil {
-		s.Log.Info("the owner has changed the accounts", "number", entry.Number, "action", entry.Action, "account", entry.Account, "by", entry.By)
+		log := s.Log.With("number", entry.Number, "action", entry.Action, "account", entry.Account, "by", entry.By)
+		switch { // After a restore, the owner makes the change again from this line.
+		case entry.Key != nil:
+			log = log.With("key", entry.Key.ID)
+		case entry.Webhook != nil:
+			log = log.With("webhook", entry.Webhook.Name) // Its URL may have a password.
+		case entry.Update != nil:
+			log = log.With("update", string(must.Get(json.Marshal(entry.Update))))
+		}
+		log.Info("the owner has changed the accounts")
 		_, _ = s.directory(ctx, 0) // If this fails, so does the next request's.
 	}
 	return err

@@ -29,7 +29,11 @@ type periodInput struct {
 func (s *Server) parsePeriod(ctx context.Context, input *periodInput) (*Route, transfer.Period, error) {
 	period, err := transfer.ParsePeriod(input.From, input.To, time.UTC)
 	if err != nil {
-		return nil, period, invalid("", "%v", err)
+		field := "to"
+		if _, ofFrom := transfer.ParsePeriod(input.From, "", time.UTC); ofFrom != nil {
+			field = "from"
+		}
+		return nil, period, invalid(field, "%v", err)
 	}
 	route, refused := s.route(input.Route)
 	if refused != nil {

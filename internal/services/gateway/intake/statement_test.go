@@ -30,8 +30,8 @@ func TestAStatementThatCannotBeMadeIsRefusedWithItsCause(t *testing.T) {
 	for _, path := range []string{"GET /v1/statement", "GET /v1/statement/lines.csv", "GET /v1/statement/lines.json"} {
 		for query, want := range map[string]payments.Error{
 			"?from=2999-01-01":               {Code: payments.InvalidRequest, Field: "to"},
-			"?from=01/02/2027&to=2999-01-01": {Code: payments.InvalidRequest},
-			"?from=2999-01-01&to=2999-01-01": {Code: payments.InvalidRequest},
+			"?from=01/02/2027&to=2999-01-01": {Code: payments.InvalidRequest, Field: "from"},
+			"?from=2999-01-01&to=2999-01-01": {Code: payments.InvalidRequest, Field: "to"},
 			"?from=2999-01-01&to=2999-01-02": {Code: payments.NotBooked},
 			"?from=2001-01-01&to=2999-01-01": {Code: payments.PeriodPruned},
 		} {

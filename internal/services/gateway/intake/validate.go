@@ -186,9 +186,20 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
 	case caller.accountLimits.MaxAmount != nil && r.Amount > *caller.accountLimits.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the account may pay at most %s at once", caller.accountLimits.MaxAmount)
-	case caller.Account != "" && r.LedgerReference != "" && !strings.HasPrefix(r.LedgerReference, caller.Account+"/"):
-		// SECURITY: the ledger pays each of the treasury's references once, so an account could use up, or probe, another's.
-		return invalid("ledger_reference", "all accounts pay from one treasury, so it must begin with %q", caller.Account+"/")
+	}
+	return caller.checkOwn(r.LedgerReference)
+}
+
+// checkOwn refuses a ledger reference that is not the caller's account's. The company has all that begin with no partner's name.
+//
+// SECURITY: the ledger pays each of the treasury's references once, so an account could use up, or probe, another's.
+func (c *Caller) checkOwn(reference string) *refusal {
+	switch name, _, hasName := strings.Cut(reference, "/"); {
+	case reference == "", hasName && store.AccountNamed(name) == c.Account && name != "":
+	case c.Account != "":
+		return invalid("ledger_reference", "all accounts pay from one treasury, so it must begin with %q", c.Account+"/")
+	case hasName && c.all.account(name) != nil:
+		return invalid("ledger_reference", "it begins with %q, so only that account may pay it", name+"/")
 	}
 	return nil
 }

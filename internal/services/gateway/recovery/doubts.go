@@ -135,7 +135,7 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 	for side := range of {
 		of[side].finalTime = branches.Final[side].Time
 	}
-	if err := dispatch.Recheck(ctx, c.Client, tracker, c.Store); err != nil {
+	if err := errors.Join(dispatch.Recheck(ctx, c.Client, tracker, c.Store), dispatch.RecheckOnward(ctx, c.Client, tracker, c.Store)); err != nil {
 		return fmt.Errorf("compare the payments' ends with the ledgers: %w", err)
 	}
 	for _, side := range protocol.Sides {

@@ -117,7 +117,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		}
 		by, isSupplanted := supplanted[p.Seq]
 		if isSupplanted = isSupplanted && (!by.IsAnothers || !isOwn[n]); isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
-			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
+			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference has made this transfer for another order."}
+			if by.Account == p.Account {
+				reason.Message = fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())
+			}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, AsOf: offers[n].Final})
 		} else if awaiting[p.Seq] && !owners[p.Seq] {
 			reason := forLostOrder

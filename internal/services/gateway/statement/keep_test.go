@@ -72,6 +72,7 @@ func TestAStatementSaysThatItLacksWhatEndedJustBeforeAnUpgrade(t *testing.T) {
 		must.NoError(c.t, old.Reader.QueryRowContext(c.t.Context(), `SELECT group_concat('DROP TABLE ' || name, ';') FROM sqlite_schema WHERE type = 'table'
 			AND substr(name, 9) NOT IN ('state', 'payments', 'pages', 'verdicts', 'batches', 'progress', 'found', 'events')`).Scan(&dropLater))
 		must.Get(old.Writer.ExecContext(c.t.Context(), dropLater+`; DROP INDEX gateway_verdicts_by_route; ALTER TABLE gateway_verdicts DROP COLUMN route;
+			ALTER TABLE gateway_verdicts DROP COLUMN account;
 			CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due); ALTER TABLE gateway_state DROP COLUMN arrivals; ALTER TABLE gateway_events DROP COLUMN previous;
 			ALTER TABLE gateway_events DROP COLUMN accounts; ALTER TABLE gateway_events DROP COLUMN ordinal;
 			UPDATE gateway_state SET body = CAST(json_remove(json_set(CAST(body AS TEXT), '$.Schema', 1, '$.LastEvent', (SELECT max(last) FROM gateway_events)), '$.Books', '$.Logged', '$.Leases') AS BLOB)`))

@@ -200,13 +200,13 @@ func (t *session) savePlaces(b *Batch, steps []transition) {
 			to.stage, due = deferred, max(s.Due.UnixMicro(), 1)
 		}
 		if t.setSlot(s.seq, to); to.stage.hasVerdict() {
-			rows = append(rows, row{[]int64{s.seq, due, int64(to.queue)}, encodeRow(reasonFormat, &s.Reason)})
+			rows = append(rows, row{[]int64{s.seq, due, int64(to.queue), int64(to.account)}, encodeRow(reasonFormat, &s.Reason)})
 		} else if from.stage.hasVerdict() {
 			cleared = append(cleared, s.seq)
 		}
 	}
 	t.deleteVerdicts(cleared)
-	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
+	t.insert("gateway_verdicts (seq, due, route, account, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
 }
 
 // saveNews appends the events of some steps, and asks for their notes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -92,7 +93,8 @@ func (t *session) keepsOut(holder, rival Payment) bool {
 	if old == nil || next == nil {
 		return !isUnpaid
 	}
-	if holder.Account != rival.Account && !isSameOrder(holder, rival) && (holder.Request.ContractAccount || rival.Request.ContractAccount) {
+	isUnchecked := holder.Request.ContractAccount || rival.Request.ContractAccount
+	if holder.Account != rival.Account && isUnchecked && (!bytes.Equal(old.Signature, next.Signature) || !isSameOrder(holder, rival)) {
 		return false // Nobody has checked such a signature, so one account could block or probe another's customers.
 	}
 	mayBeLost := t.state.RecoveredAt != 0 && t.slot(holder.Seq).stage.isQueued() // The rival may have paid, and left no note.

@@ -26,8 +26,9 @@ func (m Member) IsFollowed() bool {
 	return !m.hasLeft() && !m.Progress.Status.Ended() && !m.IsDoubted()
 }
 
-// saveDoubts keeps the list of the payments that are in doubt.
+// saveDoubts keeps the lists of the payments that are in doubt, and of those that a last ledger can put there.
 func (t *session) saveDoubts(steps []transition) {
+	t.saveOnwardEnds(steps)
 	var lifted, ended []int64
 	for i := range steps {
 		s := &steps[i]
@@ -37,6 +38,7 @@ func (t *session) saveDoubts(steps []transition) {
 			at.isRefill = false // The float must not wait for it.
 			t.setSlot(s.seq, at)
 			t.exec("INSERT INTO gateway_doubts VALUES ($1) ON CONFLICT DO NOTHING", s.seq)
+			t.exec("DELETE FROM gateway_onward_ends WHERE seq = $1", s.seq)
 		case was && !is:
 			if lifted = append(lifted, s.seq); payment.IsInBatch(s.Status) {
 				ended = append(ended, s.seq)

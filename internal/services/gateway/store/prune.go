@@ -123,6 +123,7 @@ func (t *session) prunePayments(before int64) (bool, error) {
 		t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count)
 	}
 	t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", judged)
+	t.exec("DELETE FROM gateway_onward_ends WHERE seq = ANY($1)", seqs)
 	t.exec("DELETE FROM gateway_returns WHERE seq = ANY($1)", seqs)
 	t.exec("DELETE FROM gateway_payments WHERE seq = ANY($1)", seqs)
 	return true, nil

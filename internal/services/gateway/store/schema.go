@@ -95,7 +95,8 @@ var migrations = [...]migration{
 	notesMigration,
 	lostOrphansMigration,
 	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, indexMigration, longLivedMigration, spendingMigration, feedsMigration,
-		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, directoryMigration, lossesMigration),
+		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, directoryMigration, lossesMigration,
+		onwardEndsMigration, dueInTurnMigration),
 }
 
 // joined makes one migration of the changes of one release.

@@ -105,8 +105,8 @@ func (t *session) countByAccount(queue Queue) (map[uint64]int64, error) {
 	return counts, err
 }
 
-// seqsInTurn returns some of a queue's Seqs: each account's first, then each one's second, and so on.
-func (t *session) seqsInTurn(queue Queue, count int) (seqs []int64, _ error) {
+// seqsInTurn returns the first of a queue's Seqs, inTurns.
+func (t *session) seqsInTurn(queue Queue, count int) ([]int64, error) {
 	if t.state.AccountsAfter == nil {
 		return t.queuedSeqs(queue, 0, count)
 	}
@@ -119,8 +119,13 @@ func (t *session) seqsInTurn(queue Queue, count int) (seqs []int64, _ error) {
 			}
 		}
 	}
+	return t.inTurns(byAccount, count), err
+}
+
+// inTurns returns up to some number of the accounts' Seqs: each one's first, then each one's second, and so on.
+func (t *session) inTurns(byAccount map[uint64][]int64, count int) (seqs []int64) {
 	// Who is first changes with each batch, since a plan may have room for less than a round.
-	accounts := slices.Sorted(maps.Keys(byAccount))
+	accounts := slices.DeleteFunc(slices.Sorted(maps.Keys(byAccount)), func(account uint64) bool { return len(byAccount[account]) == 0 })
 	if len(accounts) > 0 {
 		first := int(uint64(t.state.LastBatch) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(accounts)))
 		accounts = slices.Concat(accounts[first:], accounts[:first])
@@ -131,7 +136,7 @@ func (t *session) seqsInTurn(queue Queue, count int) (seqs []int64, _ error) {
 		}
 		accounts = slices.DeleteFunc(accounts, func(account uint64) bool { return len(byAccount[account]) == round+1 })
 	}
-	return seqs[:min(len(seqs), count)], err
+	return seqs[:min(len(seqs), count)]
 }
 
 // IsFilledBy reports whether an account has at least half as many queued payments as any other. Once the queue has several times the

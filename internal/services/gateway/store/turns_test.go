@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client/payments"
 )
@@ -56,4 +57,21 @@ func takeTurns(t *fixture) {
 	if !slices.Contains(firsts, "") || !slices.Contains(firsts, "acme") {
 		t.Errorf("batches of one have served %q", firsts)
 	}
+}
+
+func TestAccountsTakeTurnsAmongDeferredPayments(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		ctx, accounts := f.Context(), append(slices.Repeat([]string{"flood"}, 20), "", "acme", "acme", "later")
+		submissions, verdicts := make([]Submission, len(accounts)), make([]Verdict, len(accounts))
+		for i, account := range accounts {
+			submissions[i].Account, submissions[i].Key = account, fmt.Sprint(i)
+			verdicts[i] = Verdict{Seq: int64(i + 1), Reason: payments.Reason{Code: "screening_hold"}, Until: time.Now().Add(time.Duration(i-60) * time.Minute)}
+		}
+		verdicts[len(verdicts)-1].Until = time.Now().Add(time.Hour)
+		ok(f.Accept(ctx, submissions))
+		ok(f.term.Seal(ctx, nil, verdicts))
+		due := seqsOf(ok(f.term.Due(ctx, Deposits, 6)))
+		f.equal(slices.Sorted(slices.Values(due[:3])), []int64{1, 21, 22})
+		f.equal(slices.Sorted(slices.Values(due[3:])), []int64{2, 3, 23})
+	})
 }

@@ -121,6 +121,9 @@ func (f *fixture) downgrade(schema int, fields map[string]any, more func(*sessio
 		t.exec("ALTER TABLE gateway_events DROP COLUMN previous")
 		t.exec("ALTER TABLE gateway_events DROP COLUMN accounts")
 		t.exec("ALTER TABLE gateway_events DROP COLUMN ordinal")
+		t.exec("DROP INDEX gateway_verdicts_by_route")
+		t.exec("ALTER TABLE gateway_verdicts DROP COLUMN account")
+		t.exec("CREATE INDEX gateway_verdicts_by_route ON gateway_verdicts (route, due) WHERE due <> 0")
 		more(t)
 		return nil
 	}), nil)

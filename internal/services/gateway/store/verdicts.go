@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,25 +9,60 @@ import (
 	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
-// Due returns those of a queue's deferred payments that have been due for longest, in order of arrival, each with its Deferral.
+// dueInTurnMigration gives each verdict its accountMark. Older ones are all of the account that has no name.
+var dueInTurnMigration = migration{statements: `
+ALTER TABLE gateway_verdicts ADD COLUMN account BIGINT NOT NULL DEFAULT 0;
+DROP INDEX gateway_verdicts_by_route;
+CREATE INDEX gateway_verdicts_by_route ON gateway_verdicts (route, account, due) WHERE due <> 0`}
+
+// Due returns those of a queue's deferred payments that have been due for longest, each with its Deferral. Accounts take turns, and
+// each one's are in order of arrival.
 // They stay deferred until they are sealed, failed or requeued, so they never hold up the queue.
 func (term *Term) Due(ctx context.Context, queue Queue, limit int) (due []Payment, err error) {
 	err = term.readQueue(ctx, queue, func(t *session, _ *queueHead) error {
 		if t.state.Queues[queue].Deferred == 0 {
 			return nil
 		}
-		seqs, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND route = $1 AND due <= $2 ORDER BY due LIMIT $3",
-			int64(queue), time.Now().UnixMicro(), limit) // Verdicts go by the leader's clock.
+		seqs, err := t.dueInTurn(queue, limit)
 		if err != nil {
 			return err
 		}
-		slices.Sort(seqs)
 		if due, err = t.payments(seqs); err != nil {
 			return err
 		}
 		return t.addDeferrals(due)
 	})
 	return due, err
+}
+
+// dueInTurn returns the Seqs for Due. It steps through the index from one account to the next, so one's backlog costs the others nothing.
+func (t *session) dueInTurn(queue Queue, limit int) (_ []int64, err error) {
+	marks := []int64{0}
+	if t.state.AccountsAfter != nil {
+		const next = "(SELECT min(account) FROM gateway_verdicts WHERE due <> 0 AND route = $1 AND account > marks.mark)"
+		marks, err = column[int64](t, "WITH RECURSIVE marks (mark) AS (SELECT CAST(0 AS BIGINT) UNION ALL SELECT "+next+
+			" FROM marks WHERE mark IS NOT NULL) SELECT mark FROM marks WHERE mark IS NOT NULL", int64(queue))
+	}
+	byAccount, now := map[uint64][]int64{}, time.Now().UnixMicro() // Verdicts go by the leader's clock.
+	for _, mark := range marks {
+		t.queue(func(row scanner) error {
+			var seq int64
+			err := row.Scan(&seq)
+			byAccount[uint64(mark)] = append(byAccount[uint64(mark)], seq)
+			return err
+		}, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND route = $1 AND account = $2 AND due <= $3 ORDER BY due LIMIT $4", int64(queue), mark, now, limit)
+	}
+	if err = cmp.Or(err, t.flush()); err != nil {
+		return nil, err
+	}
+	isTaken := map[int64]bool{}
+	for _, seq := range t.inTurns(byAccount, limit) {
+		isTaken[seq] = true
+	}
+	for mark, seqs := range byAccount {
+		byAccount[mark] = slices.Sorted(slices.Values(slices.DeleteFunc(seqs, func(seq int64) bool { return !isTaken[seq] })))
+	}
+	return t.inTurns(byAccount, limit), nil
 }
 
 // judge ends or defers queued payments. It returns ErrChanged if one is no longer queued.
