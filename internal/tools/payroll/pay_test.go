@@ -70,7 +70,7 @@ func TestAFullQueueDelaysRowsAndTheRetentionRepeatsNone(t *testing.T) {
 		finish := o.start(wages(0, 250))
 		time.Sleep(30 * time.Second)
 		o.Halt(protocol.Ashgrove, false)
-		if finish(); !strings.Contains(o.said.String(), "queue is full") {
+		if finish(); !strings.Contains(o.said.String(), "the queue of deposits would take") {
 			o.t.Errorf("the run does not say why it waits:\n%s", &o.said)
 		}
 		time.Sleep(30 * time.Second)
