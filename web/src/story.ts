@@ -189,7 +189,7 @@ function delivery({ stage, reason, destination, direction, kind, skipped, deadli
   if (skipped) {
     const isEarly = Date.parse(time ?? '') <= Date.parse(deadline ?? '') // A wind-down makes every deposit expire.
     const expiry = isEarly ? 'The bridge had begun to wind down' : 'Its deadline had passed'
-    const detail = skipped === 'expired' ? expiry : `${ledger} refused the recipient`
+    const detail = skipped === 'expired' ? expiry : `${ledger} refused the ${fill ? 'filler' : 'recipient'}`
     return { title: 'Turned back for a refund', state: 'turned', detail, time }
   }
   if (stage === 'owed') return { title: debtOf(kind), state: 'turned', detail: "The dollar's issuer blocks the address", time }

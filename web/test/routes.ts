@@ -79,11 +79,12 @@ await play({
 
     await showAs(page, fastId, (fast) => ({
       stage: 'refunded',
-      skipped: 'expired',
+      skipped: 'refused',
       fill: fast.fill && { ...fast.fill, outcome: 'not_repaid' },
       refund: { ...fast, kind: 'refund', direction: 'payouts', stage: 'released', fill: undefined },
     }))
     await page.getByRole('heading', { name: '$100.00 Delivered and refunded' }).waitFor()
+    await see(page, 'Cedar refused the filler')
     assert.equal(await page.getByText('could not be delivered').count(), 0)
     await showAs(page, onwardId, ({ onward }) => ({
       stage: 'refunded',
