@@ -201,6 +201,11 @@ func (p planner) execute(f forecast, b batch) forecast {
 	return f
 }
 
+// holds reports whether the windows still have all of a batch's entries.
+func (p planner) holds(b batch) bool {
+	return within(b.reach, counts{p.windows[0].end(), p.windows[1].end(), p.windows[2].end()})
+}
+
 // behind returns the forecast for the batch that follows one in flight.
 func (p planner) behind(f forecast, b batch) forecast {
 	next := p.execute(f, b)

@@ -33,6 +33,9 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		f.gasAhead++ // No batch can open this block any more.
 	}
 	for _, sent := range r.pending {
+		if !p.holds(sent.batch) {
+			return nil // Nothing says how much room it will leave, until its entries are read again or it is included.
+		}
 		f = p.behind(f, sent.batch)
 	}
 	// A block that leaves out work which was held back has passed it over, however late it was sent.

@@ -287,6 +287,26 @@ func TestACallThatBlocksLeaveOutIsRaised(t *testing.T) {
 	w.expectCalls(1, 0)
 }
 
+func TestABlockFromBeforeACallWasSentHasNotLeftItOut(t *testing.T) {
+	w := newWorld(t, nil)
+	w.burn(toCedar, carol, 1)
+	w.deliver()
+	began := w.clock
+	for len(w.pool) == 0 {
+		w.must(w.carriers[0].Step(t.Context(), began))
+	}
+	// That step was slow, and a block was made before its call reached the node.
+	w.home.Wait(blockTime)
+	w.home.MinePending(uint64(w.clock.Unix()))
+	pooled := w.pool[w.carriers[0].sender.Address()]
+	first := pooled[0]
+	if w.must(w.step()); pooled[0] != first {
+		t.Error("the call was replaced")
+	}
+	w.run(2)
+	w.expect(1, 0)
+}
+
 func TestOfTwoCarriersOneWorksAndTheOtherTakesOver(t *testing.T) {
 	w := newWorld(t, nil)
 	w.start(1, func(o *Options) { o.Standby = false })

@@ -1,6 +1,7 @@
 package onward
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,6 +24,7 @@ const (
 // round is the calls that are in the mempool, in the order of their nonces.
 type round struct {
 	calls []sent
+	// moment is zero until the next step, which follows at once. The step that sent them may have begun long before.
 	moment
 }
 
@@ -70,7 +72,7 @@ func (c *Carrier) begin(ctx context.Context, calls []call, now time.Time) (err e
 		}
 		t.from.Log.Debug("sent a call of the Forwarder", "tx", tx.Hash, "call", t.kind(), "transfers", t.size())
 		t.input, spent = nil, spent+t.gas
-		c.round, c.isActive = round{append(c.round.calls, sent{tx, t}), moment{now, c.heads}}, true
+		c.round, c.isActive, c.hasMore = round{calls: append(c.round.calls, sent{tx, t})}, true, true
 	}
 	return err
 }
@@ -93,6 +95,7 @@ func (c *Carrier) settle(ctx context.Context, now time.Time) error {
 	if len(r.calls) == 0 {
 		return nil
 	}
+	r.moment = cmp.Or(r.moment, moment{now, c.heads})
 	nonce, err := c.observe(ctx)
 	if err != nil {
 		return err
