@@ -57,7 +57,6 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 		{"[key]", "[key", ".toml:"},
 		{"ws://", "ftp://", "ashgrove.urls"},
 		{`"password"`, `""`, "password_file"},
-		{"127.0.0.1:91", "", "ops.listen"},
 	}
 	for name, service := range map[string]struct {
 		load func(path string) error
@@ -99,7 +98,8 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 		if err := load(example); err != nil {
 			t.Errorf("the example in docs/%s.md: %v", name, err)
 		}
-		for _, m := range append(shared, service.own...) {
+		ops := regexp.MustCompile(`\[ops\]\s+listen += "(127.0.0.1:\d\d)`).FindStringSubmatch(example)[1]
+		for _, m := range append(append(service.own, mistake{ops, "", "ops.listen"}), shared...) {
 			if err := load(strings.Replace(example, m.from, m.to, 1)); err == nil || !strings.Contains(err.Error(), m.want) {
 				t.Errorf("%s with %s for %s: %v", name, m.to, m.from, err)
 			}
