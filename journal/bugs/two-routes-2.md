@@ -3,7 +3,7 @@ Test: go test ./internal/engine/sending -run TestADeadDestinationHoldsUpNoPlanOf
 
 # A dead destination held up another route's instant payments
 
-**Found by** a second reading of the rule that lets a payout with a text wait for a destination that is down. That payout must wait, by [two-routes-1](two-routes-1.md), but no other payment need.
+**Found by** a second reading of the rule that lets a payout with a text wait for a destination that is down. That payout waits by [two-routes-1](two-routes-1.md), but no other payment need.
 
 **How it showed.** With Brindle frozen, two such payouts waited on Cedar. Each time that they were judged again, Cedar's other payouts and its instant payments stood still for 3 s.
 
