@@ -24,6 +24,8 @@ const (
 	// A span covers at most maxBlocks, and no fewer than minBlocks however many queries have failed, so that one commit holds
 	// a whole reorg.
 	maxBlocks, minBlocks = 2_000, 8
+	// calmPages are read after a failure before a span grows again.
+	calmPages = 16
 )
 
 var errReorged = errors.New("the ledger changed while it was being read")
@@ -50,6 +52,8 @@ type Indexer struct {
 	blocks, chunks uint64
 	// width is the most blocks in one query of a span of up to minBlocks, for a provider that refuses even those.
 	width uint64
+	// calm is how many more pages keep blocks and width, so that a provider's limit does not refuse every other page.
+	calm int
 	// staged is the span whose logs are being collected in the store, if any. It is read from the store on the first step.
 	staged                *span
 	started, hasCommitted bool

@@ -145,7 +145,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		}
 	}
 	p.unread = append(p.unread, slices.DeleteFunc(flooded, func(f feed) bool { return f.Block == 0 })...)
-	ix.blocks, ix.chunks, ix.width = min(ix.blocks+ix.blocks/8, maxBlocks), min(2*ix.chunks, maxChunks), min(ix.width+1, minBlocks)
+	ix.grow()
 	p.logs = slices.Concat(append(replies, tables)...)
 	slices.SortStableFunc(p.logs, func(a, b types.Log) int {
 		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.Index, b.Index))
@@ -182,7 +182,18 @@ func (ix *Indexer) split(blocks ethereum.FilterQuery) (parts []ethereum.FilterQu
 	return parts
 }
 
+func (ix *Indexer) grow() {
+	if ix.chunks = min(2*ix.chunks, maxChunks); ix.calm > 0 {
+		ix.calm--
+	} else if ix.width < minBlocks { // A span over minBlocks is asked for whole, which that provider would refuse.
+		ix.width++
+	} else {
+		ix.blocks = min(ix.blocks+ix.blocks/8, maxBlocks)
+	}
+}
+
 func (ix *Indexer) shrink(failed ethereum.FilterQuery) {
+	ix.calm = calmPages
 	if failed.BlockHash == nil {
 		blocks := failed.ToBlock.Uint64() - failed.FromBlock.Uint64() + 1
 		if blocks > minBlocks {

@@ -233,6 +233,20 @@ func TestAProviderMayLimitALogQueryToAnyRange(t *testing.T) {
 	}
 }
 
+func TestACatchUpSeldomAsksForMoreBlocksThanAProviderGives(t *testing.T) {
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	const blocks = 400
+	f.Ashgrove.Pass(blocks)
+	f.Must(f.follow(protocol.Brindle))
+	var meter bridgetest.Meter
+	f.host(protocol.Ashgrove, &meter).MaxRange = 5
+	for f.step(protocol.Ashgrove) {
+	}
+	if meter.Requests > 4*blocks {
+		t.Errorf("%d blocks took %d requests", blocks, meter.Requests)
+	}
+}
+
 // Allocations stand for the rows that a look-up reads, and do not depend on how busy the machine is.
 func TestALookUpCostsNoMoreDuringACappedBacklog(t *testing.T) {
 	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
