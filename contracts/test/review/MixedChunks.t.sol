@@ -23,6 +23,8 @@ contract MixedChunksTest is Fast {
     /// forge-config: default.fuzz.runs = 8
     function testEachEntryEndsAsItWouldAlone(uint256 seed) public {
         back(filler, FLOAT);
+        // Long after a move, a lot's hash that was taken for a deadline would be too far off, and so expired.
+        if (seed & 4 == 0) move();
         vm.prank(admin);
         mint.setRefused(refused, true);
         IInbox.Repair memory plan = emptyPlan(minter);
