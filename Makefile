@@ -136,10 +136,9 @@ test-race: test-race-go test-race-lab
 # The same goes for SQLite's translated C, with its C library and allocator.
 UNINSTRUMENTED := github.com/ethereum/go-ethereum/core/vm github.com/holiman/uint256 \
 	modernc.org/sqlite/lib modernc.org/libc modernc.org/memory
-# This test repeats its thefts in each second of a block. The first second runs all of the code, and test-go plays the rest.
-REPETITIVE := TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime
+# The tests of scale repeat on larger inputs what the others do, and take most of the time here. test-go runs them.
 test-race-go: tools
-	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) $(PACKAGES)
+	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^TestScale' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) $(PACKAGES)
 
 # The simulations are left out, because they run one goroutine at a time.
 test-race-lab: tools build

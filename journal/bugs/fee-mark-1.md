@@ -15,3 +15,5 @@ Marks stay under 10,000 until 2052, which [the argument about sums](old-terms-b.
 | The admin names the mark, from the other ledger's epoch | The plan would change between the two ledgers' commands, and a reorg of both would repeat it |
 | The block of the repair, as for signed orders | It does not fit 24 bits, and two large marks can differ by a divisor of a billion, so that a batch pays the same sum |
 | Hours in place of days | They pass 10,000 in 14 months |
+
+**Second reading.** The fix holds. If the dropped repair's own `markFees` is still scheduled and runs again on the same day, it gives the old mark, but the bridge is paused and the next repair's mark is higher. A mark can still repeat only if two ran on one day and a reorg dropped the second, which takes two repairs that were scheduled side by side.
