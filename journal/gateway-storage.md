@@ -27,6 +27,7 @@ Separate locks for intake and for the leader were not built, because both write 
 
 **A frozen holder.** `idle_in_transaction_session_timeout` does not cover a client that stops between the messages of a statement, or while rows are sent to it. So the replica that
 waits ends the holder's session, once that has waited 700 ms for its client. Through PgBouncer 1.18, the other replica was held up for 0.8 s.
+Most writers now get 2 s, because [a busy machine](gateway-under-load.md#ten-times-peak) looked frozen.
 
 **The first version held the lock for too long.** It had a p99 of 27 ms at 3,000 a second and 47 ms at 12,000, and I took it to be finished. With other work on the disk, the p99 at 3,000 was 109 to 1,038 ms.
 In `gateway.toml`, on cores that were 93% busy, the slowest request took 1.2 s, and the holder spent 85% of its time waiting for its own client. Two changes followed.

@@ -1,6 +1,6 @@
 # The gateway under a lasting load
 
-Five things were slow at 47ddc915. Only the CPU was timed on an idle machine. **Every other figure is one run on a machine whose load was 60 to 120 on 32 cores,** so times are rough, and nothing was played for half an hour.
+Five things were slow at 47ddc915. Only the CPU and the last section were timed on a machine of their own. **Every other figure is one run on a machine whose load was 60 to 120 on 32 cores,** so times are rough, and nothing was played for half an hour.
 
 ## A busy sender
 
@@ -106,10 +106,55 @@ After that come keeping a batch's logs between visits, and noting orders in thei
 
 ## Ten times peak
 
-**`routes-burst` is missed.** It was played once, light, for 60 s with 200,000 users on 16 cores. All 3,000 + 3,000 a second were acknowledged, at a p99 of up to 4.2 s, but sealing nearly stopped until the traffic did. The p99 to a block was 52 s.
-The replicas used only 1.3 cores each, so they were waiting. Writers missed the route's lock for 250 ms, ended each other's sessions as frozen, and lost their leases.
-The cause is not traced, and a crowded machine may be all of it. Two things in the code could feed it:
+**Problem.** A light `routes-burst` of 60 s, on 16 crowded cores, had all of its 3,000 + 3,000 a second acknowledged, while sealing nearly stopped. The p99 to a block was 99 s, writers ended each other's sessions as frozen, and leaders lost their leases.
 
-- Three routes may each have four groups of acceptances open, and those are all of a replica's twelve connections for writing.
-- A write first takes in every arrival, up to 16,000 from each replica. If it is ended meanwhile, the next has more to take in.
+**The trace.** Samples of `pg_stat_activity` showed a server that waited for its clients. Samples of the goroutines showed 14 visits on average waiting for their routes' locks, with the seals and the renewals of leases among them.
+A round trip takes far longer on a busy machine. Acceptances make up for that with larger groups, but each of a leader's writes took a turn of its own, of three round trips. Sealing 2,000 orders needs two turns, and took 5 s.
 
+The first guesses were wrong. Few acceptances waited for a connection, and taking arrivals in was 1.4% of the CPU.
+
+| Change | Why |
+| --- | --- |
+| **A leader's waiting writes share a commit,** up to 16 of them, with the renewal first | A longer wait makes a larger commit. Letting seals go first would have starved the visits that they wait for |
+| A write whose pages were read ahead makes no further round trip | It holds the lock for two in place of three |
+| A writer counts as frozen after 2 s, and after 700 ms only if an acceptance may be waiting for its rows | A slow one lost its work, and with a seal its term. The price is that a frozen standby replica can hold up sealing for 2 s |
+| A timeout drops all connections only if the *last* round trip was long | New connections prepare every statement again |
+| Acceptances have at most six of the twelve connections for writing | Three routes could take them all |
+| Only the leader merges the indexes, and the others read its lease without the backlog | They waited for its lock, and decoded every arrival |
+
+**The changes were not timed apart.** They ran in turn with their parent on a virtual machine of 32 cores, on light networks with 200,000 users, short confirmations and 40 or 50 s of traffic. Two or three networks ran at once, on cores of their own.
+Its host had other work, so each table gives the seconds for which the machine's cores waited for the host's. Those explain more than the change does.
+
+| `routes-burst` on 26 cores, the worst route | Before | After |
+| --- | --- | --- |
+| Waited for the host | 289, 123, 6 | 191, 56, 3 |
+| Acknowledged, p99 in ms | 445, 113, 72 | 270, 87, 60 |
+| To a block, p99 in s | 12.8, 12.4, 12.5 | 12.6, 12.5, 12.4 |
+| The same for Brindle's burns | 8.7, 5.2, 2.2 | 2.9, 1.7, 1.8 |
+| From an end to its webhook, p99 in s | 15.5, 9.2, 5.2 | 5.9, 5.5, 4.9 |
+| The replicas' CPU for a payment, over the whole run, in ms | 1.66, 1.55, 1.55 | 1.64, 1.52, 1.51 |
+
+So with enough cores neither version collapses, and every payment ended once. The same load was also put on six cores, which is under half of what it needs, and cut short:
+
+| On six cores | Before | After |
+| --- | --- | --- |
+| Thousands in a block after 45 s, in the same runs | 35, 96, 99 | 115, 86, 119 |
+| Thousands of 241 that had ended after 100 s, in the runs of the next table | 237, 153, 210 | 241, 208, 222 |
+| Errors from an ended session, in all six runs | 68 | 3 |
+| Leases lost, in all six | 14 | 9 |
+
+**Overload is better, and not solved.** Leases are still lost, and in two noisy runs acknowledgements took 38 and 48 s at p99, against 7 and 37 s before. Nothing slows the way in when sealing falls behind, short of `max_queue`.
+A plan also has at most 2,000 orders, however long its round trips take. Those two are what to try next.
+
+| Beside those last runs | Before | After |
+| --- | --- | --- |
+| Waited for the host | 1, 319, 83 | 2, 537, 265 |
+| `gateway-failover` with one replica killed and then the other frozen: webhooks' p99 in s | 5.4, 7.9, 5.9 | 5.1, **12.6**, 9.5 |
+| `busy-senders`: acknowledged, p99 in ms | 30, **101**, 32 | 24, **606**, **307** |
+
+Only the first pair had a quiet host. The others cannot show that the new code is no worse on a noisy one. A leader has fewer open batches in these short runs than in the whole scenario.
+
+**Where the CPU goes** with 100 accounts: 18 to 21% serves requests, and 9% commits them. The webhooks take 15 to 20%, since every replica reads and encodes every account's events. Encoding only those that it sends would save about 4%, and was not built.
+PostgreSQL's busiest statement is the update of the accounts' daily sums.
+
+**`payment_lost` in a run that is cut short** is the checker's name for a payment that is still queued, and `misreported` for one that it had no time to ask about. The run that collapsed was played again and left to drain: all 360,743 payments ended once, with neither finding.
