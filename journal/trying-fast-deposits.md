@@ -29,3 +29,4 @@ The monitor raised no false alarm. The manual's first command named a chain that
 ## The simulation's judge
 
 After a too-deep reorg, it excused a second credit by any fill that had been signed before, even of a deposit below the fork. Such a deposit keeps its number, so its guard holds. The judge now excuses only deposits that the reorg reached, or that were in no block.
+Seeds 1 to 10,000 then passed, in 41 minutes on two workers of a busy machine. A seed takes about 0.44 s of CPU.
