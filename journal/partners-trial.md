@@ -26,6 +26,8 @@ A replica's log said that a key had been revoked and not which, although the own
 | Statements of four accounts and the owner, on both routes | Amounts, revenue and gas shares equalled their lines, and the books left nothing outside |
 | About 45 bad requests, and 408 answers of 21 operations | No 5xx, and each answer fitted the OpenAPI file |
 | A database of commit 47ddc915 on PostgreSQL | Repeats, refusals, lists, a cursor, events and the statement were the same, apart from new fields and columns |
+| After the fixes: a partner with 200 unsigned orders and a webhook that hangs, and a replica killed | Another's 24 payments succeeded, its webhook was at most 0.2 s behind, and its statement was exact |
+| After the fixes: the last ledger halted for a minute, and twelve reorgs of two blocks | The first route went on. All 15 onward payments succeeded, and none was put in doubt |
 
 Gaps in the numbers of events tell an account how many the others have had. So do the numbers of its transfers, and the treasury's transactions are public, so that was left.
 It did not run a flood, or a search among many payments.
