@@ -46,7 +46,7 @@ func (t Transfer) explainFill(names ledgers) string {
 	case FillRepaid:
 		return paid + "The deposit has repaid the filler."
 	case FillUnbacked:
-		return paid + "The recipient keeps it. Only the same fast deposit, with the same fee, repays the filler, and any other pays the recipient again. " +
+		return paid + "The recipient keeps it. Only the same fast deposit, with the same fee, can repay the filler, and only if no delivery has yet. Any other pays the recipient again. " +
 			t.explainStage(names)
 	case FillVoided:
 		return paid + "The recipient keeps it. A repair of the bridge has voided the deposit, so that mints nothing more."

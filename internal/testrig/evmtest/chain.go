@@ -109,7 +109,12 @@ func (c *Chain) newHash(salt ...any) common.Hash {
 	return crypto.Keccak256Hash(fmt.Append(nil, c.Rules.ChainID, c.hashes, salt))
 }
 
+// publishing guards every chain's blocks, since a served Node may still be answering a request that its client has given up.
+var publishing sync.RWMutex
+
 func (c *Chain) publish(blocks []Block) {
+	publishing.Lock()
+	defer publishing.Unlock()
 	c.Blocks, c.History = blocks, append(c.History, Branch{c.time(), blocks})
 }
 

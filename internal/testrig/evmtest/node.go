@@ -45,6 +45,8 @@ func (n *Node) SetLag(lag time.Duration) { n.seen, n.Lag = 0, lag }
 func (n *Node) view() []Block {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	publishing.RLock()
+	defer publishing.RUnlock()
 	for ; n.seen+1 < len(n.History); n.seen++ {
 		if n.History[n.seen+1].Published.Add(n.Lag).After(n.time()) {
 			return n.History[n.seen].Blocks
