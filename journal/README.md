@@ -42,6 +42,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [new-ends-first-review](new-ends-first-review.md) | The first review found two ways to empty a Forwarder, and two by which a submitter's gas chose an outcome. All were fixed. |
 | [new-ends-second-review](new-ends-second-review.md) | The second review found a hostile route that could take another's dollars, and a stranger who could expire a busy sender's orders. Both were fixed. |
 | [ends-in-service](ends-in-service.md) | Programs read lots and parcels through one decoder, and routes are deployed, connected and paused by commands. |
+| [new-ends-third-review](new-ends-third-review.md), [new-ends-fourth-review](new-ends-fourth-review.md) | Two reviews of the last changes for gas, and of the fee's mark. One found that a reorg could repeat a mark. |
 
 ## The coordinator
 
@@ -231,6 +232,9 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [fault-scripts](fault-scripts.md) | The results of the scripts that show known faults. |
 | [gateway-on-two-routes](gateway-on-two-routes.md) | An independent test of the gateway found a recovery that mixed up two accounts, which is fixed, and a lost key that can pay on two routes. |
 | [trying-routes](trying-routes.md) | Routes, onward transfers and fills were tried from the manuals, and nobody but a filler lost money. |
+| [trying-fast-deposits](trying-fast-deposits.md) | Half an hour of fast deposits found a double payment in the web app, and wrong quotes. |
+| [partners-trial](partners-trial.md) | Half an hour as a company and its partners found three ways past the wall between accounts. |
+| [gateway-fixes-used](gateway-fixes-used.md) | The gateway's last fixes on the real programs, and what they left. |
 
 ## Fixes and changed tests
 
