@@ -115,3 +115,19 @@ The package took 22.6 minutes of CPU, most of it in the staged cases at peak. A 
 
 Together they took those four from 69 s to 38 s, and the package to 13.8 minutes, with unchanged fingerprints. Nearly half of the rest is the EVM. A seed with several routes gains little: a third of it is the Reader's `status`, which depends on each block's time.
 A planted bug takes about 10 s to compile and link, and then usually a second or two to find. Trying four at once took six of them from 52 s to 19 s.
+
+## Seeds with several routes
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| 9e6259a2 | 2000110000 to 2000111499 | Two, both [faults of the coordinator](bugs/routes-seeds-2.md) |
+| 20b7b464 with the fix of those, whose simulated code is that of 8ece46df | 2000110000 to 2000111749 | None of 1,750 |
+
+No build has yet passed 10,000. A seed takes about 2 s of a busy core, so that needs five and a half hours of one. Three earlier failures were [the simulation's own mistakes](bugs/routes-seeds-1.md).
+
+Nearly every block was asked for the Reader's `status` and for its `statusAndBooks`, which together took 37% of a run. The simulated node now cuts the first out of the second, and its calls take 25%.
+Three sets of ten seeds, timed alternately on a busy machine, went from 21.4, 19.9 and 19.5 s of CPU to 18.9, 16.4 and 18.2 s. Eight seeds kept their fingerprints with that change alone.
+Of the thirty, two changed. Both have the fault "tips stay high", which the same commit corrected.
+
+What is left is flat: 14% in decoding the status by reflection, 10% in signatures and 7% in estimates of gas.
+Reusing an empty block's status would save about a tenth more. It was not built, because the caps depend on the time in ways that the node would have to guess.
