@@ -36,3 +36,5 @@ So the flood needed 17 full blocks. The coordinators were 500 ms from their node
 
 It does so only in the flooded variant, and only for the mints of the other routes. Their payouts, and every unused or partly used block, count as before. With the default limits this flood fits one delivery.
 docs/routes.md now says that onward transfers use the second route's blocks.
+
+**Second reading.** The first two changes correct the model and the replay, and leave every limit as it was. The third is looser, but only on a flooded Minter and only by blocks whose one delivery was full, which no bridge could better. A flood of onward transfers therefore does cost the second route time, as any load beyond its blocks would.
