@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,12 +89,18 @@ func (w *move) startOld() {
 	w.awaitTraffic()
 }
 
-// startLoad pays Bob a dollar at a time in four ways. Whatever fails is tried again under the same name, as the manuals say.
+// startLoad pays Bob a dollar at a time in four ways, about 110 times a second. Whatever fails is tried again under the same name, as the manuals say.
 func (w *move) startLoad() {
 	ctx, stop := context.WithCancel(w.t.Context())
 	var senders sync.WaitGroup
-	var paid [4]protocol.Amount
-	for i, pay := range []func(string) error{w.byCommand("deposit"), w.byGateway, w.byCommand("burn"), w.bySignedOrder(w.parties["shopper"].stealKey())} {
+	deposits := append(slices.Repeat([]func(string) error{w.byGateway}, 50), w.byCommand("deposit"))
+	burns := append(slices.Repeat([]func(string) error{w.bySignedOrder(w.parties["shopper"].stealKey())}, 10), w.byCommand("burn"))
+	var paid [len(protocol.Sides)]atomic.Uint64
+	for i, pay := range slices.Concat(deposits, burns) {
+		on := protocol.Brindle
+		if i >= len(deposits) {
+			on = protocol.Ashgrove
+		}
 		senders.Go(func() {
 			for n := 0; service.Sleep(ctx, 200*time.Millisecond); n++ {
 				for err := errors.ErrUnsupported; err != nil && service.Sleep(w.t.Context(), 200*time.Millisecond); {
@@ -101,14 +108,14 @@ func (w *move) startLoad() {
 						w.t.Logf("payment %d of sender %d is tried again: %.300v", n, i, err)
 					}
 				}
-				paid[i] += protocol.Unit
+				paid[on].Add(uint64(protocol.Unit))
 			}
 		})
 	}
 	w.stopLoad = func() [2]protocol.Amount {
 		stop()
 		senders.Wait()
-		return [2]protocol.Amount{protocol.Brindle: paid[0] + paid[1], protocol.Ashgrove: paid[2] + paid[3]}
+		return [2]protocol.Amount{protocol.Amount(paid[0].Load()), protocol.Amount(paid[1].Load())}
 	}
 	w.t.Cleanup(func() { w.stopLoad() })
 }
@@ -254,6 +261,7 @@ func (w *move) useTheFeatures() {
 
 func (w *move) checkEndings() {
 	due := w.stopLoad()
+	w.t.Logf("Bob is due %s on Ashgrove and %s on Brindle", due[protocol.Ashgrove], due[protocol.Brindle])
 	w.ashgrove.awaitBalance(bob, due[protocol.Ashgrove]/protocol.Unit)
 	w.brindle.awaitBalance(bob, due[protocol.Brindle]/protocol.Unit)
 	w.t.Log(w.parties["admin"].expect(0, "Sound", "audit"))
