@@ -34,3 +34,21 @@ The target needs a user's page in one or two queries, so the postings would have
 
 `lookups load` ran for 24 s at 3,000 a second, with all its streams and five times peak, on cores that another load test shared. The new code answered every look-up, with a p50 of 49 ms and a p99 of 865 ms, 3.1 cores and a resident size of 4.5 GB.
 The code before fell 30 s behind at that rate, and the new code 10 s at 5,000, until a time limit cut both runs short. One run each on shared cores shows neither a gain nor a rate that holds.
+
+## Against 47ddc915, on quiet cores
+
+47ddc915 and e4adbd82 ran in turn on an otherwise idle machine, each with an index that its own lab had seeded. The replica had four cores, the load eight, and five times peak the other twenty.
+To save time, the index held **8,000,000 transfers** (1.1 GB, in tmpfs), and the network had 100,000 users and confirmations of 2, 3 and 4. Each run asked for 20 s at 3,000 a second, and then a new replica on the same index for 20 s at 5,000, with all the streams.
+No look-up failed. A cell has the three runs in order.
+
+| A second | Commit | p50, ms | p99, ms | CPU for a look-up, ms | Resident, MiB |
+| --- | --- | --: | --: | --: | --: |
+| 3,000 | 47ddc915 | 65, 1.4, 1.9 | 653, 101, 140 | 1.17, 1.10, 1.14 | 1,372, 1,552, 1,442 |
+| | e4adbd82 | 1.7, 1.4, 1.4 | 141, 113, 123 | 1.10, 1.05, 1.08 | 2,741, 2,714, 2,754 |
+| 5,000 | 47ddc915 | 5,566, 166, 1,537 | 9,123, 807, 2,843 | 1.09, 0.77, 0.87 | 1,866, 1,521, 1,959 |
+| | e4adbd82 | 10, 5.5, 3.4 | 582, 492, 303 | 0.73, 0.71, 0.71 | 2,882, 3,005, 2,831 |
+
+**At 3,000 a second the p99 shows no gain,** and the CPU time, which includes the streams, fell by about 5%. **At 5,000 the new code keeps up,** where the old fell seconds behind in two runs of three. Its worst p99 was under the old code's best.
+The old code's first run waited 14 s for its host's cores, and the others under 2 s, so it overstates the gain. The price is 0.9 to 1.4 GiB more resident memory, counting mapped pages.
+
+**No run met the p99 of 50 ms,** and 8,000 a second was not tried. These are whole commits, so the mapping's share of the gain is not known. Neither is the result with 20,000,000 transfers, or with the file on a disk.

@@ -79,3 +79,20 @@ The two commits ran in turn, with a new seed for each pair. The checker found ev
 | | 9a176455 | 10.11 | 11.92 | **0.106** | 271 | 63 | 33,400,000 | 115 |
 
 So the fixes between them cost no time that shows here, and PostgreSQL up to 14% more CPU. Brindle's gas fell by 6%, which is what the new token's loops save. It is still over the 30,000,000 at which the base fee stays level.
+
+## Peak and five times peak, against 47ddc915
+
+47ddc915 and e4adbd82 played `five-peaks` and `real-peak` in turn, each with its own lab, and with a new seed for each pair. Both files were cut to 96 s of traffic, with confirmations of 2, 3 and 4 on Ashgrove.
+They ran side by side, on 20 and 12 cores of an otherwise idle machine. The checker found no violation in any of the twelve runs, and all drained. Times are p99s in seconds, and a cell has 47ddc915 first and e4adbd82 second.
+
+| Scenario | Seed | Mint | Its worst minute | From submitting | Release | Its worst minute | From submitting |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| `five-peaks` | 93101 | 10.01, 10.01 | 10.92, 10.01 | 34.98, 34.84 | 12.20, 12.11 | 12.23, 12.14 | 15.79, 15.91 |
+| | 93102 | 10.02, 10.00 | 10.02, 10.00 | 35.05, 35.04 | 12.12, 12.11 | 12.13, 12.12 | 15.76, 15.76 |
+| | 93103 | 10.01, 9.99 | 10.01, 10.00 | 35.00, 34.80 | 12.12, 12.11 | 12.12, 12.11 | 15.93, 15.91 |
+| `real-peak` | 93101 | 2.14, 2.06 | 2.14, 2.06 | 34.83, 34.85 | 12.15, 12.06 | 12.15, 12.06 | 15.54, 15.62 |
+| | 93102 | 2.06, 2.07 | 2.06, 2.07 | 34.91, 34.93 | 12.04, 12.05 | 12.06, 12.05 | 15.63, 15.66 |
+| | 93103 | 2.06, 2.04 | 2.06, 2.04 | 34.79, 34.85 | 12.04, 12.04 | 12.05, 12.04 | 15.98, 16.06 |
+
+**The main job is no slower, and no faster.** From finality, the new code was at most 0.01 s behind. From submitting, it was 0.02 to 0.08 s behind in every pair of `real-peak`, and between 0.21 s ahead and 0.12 s behind in `five-peaks`. Seeds move those figures by more.
+The first run of 47ddc915 waited 492 s for its host's cores, and the others at most 13 s, so that pair shows no gain. In the other two, the processes' CPU time differed by under 6%. Runs this short say nothing of the base fee's rise.
