@@ -65,7 +65,8 @@ Ashgrove's blocks have 3,000,000 gas, which is about 110 deposits a second. One 
 | --- | --- | --- | --- | --- |
 | the accounts with an even share of it | 2 min, usual finality | **9.49 s** | 12.52 s | 13.50 s |
 | **those with half as much as the largest** | 1 min, two confirmations | 0.056 s | 13.91 s | 14.49 s |
+| the same, at edc43804 on 14 cores of its own | the same | 0.055 s | **14.05 s, which fails** | |
 
 An even share was a wrong guess: ordinary accounts are uneven too, and the larger ones got 429 before each block. In the first run, the blocks after the first used about 1,660,000 gas.
-Each row is one run. With blocks 12 s apart, a limit of 14 s leaves little slack, and why the second run came nearer to it was not found out.
+Each row is one run. With blocks 12 s apart, a limit of 14 s leaves little slack, and why the later runs came so near to it, and past it, has not been traced.
 The scenario floods only deposits, and sets `max_queue` to 20 s so that it drains soon. No run was made without the bound on what is in flight.

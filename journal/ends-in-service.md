@@ -41,3 +41,8 @@ The guardian's key could not pause at all: the contract had learned to take the 
 The edits to `PackedBurns`, `BurnOrders`, `Delivery`, `Mints` and `Payouts` were read by someone who did not write them, without new tests. Nothing was found.
 The scratch words of `Common` are at the offsets that the loop uses, and the call reverts if the struct is not at its fixed address. No reader of `kinds` asks for the usual kind.
 A void fast entry can now get a meaningless bit in `expired`, which `uncredited &= ~chunk.voided` removes before any refund.
+
+## Moving under load
+
+`make test-moves` first had four senders, who made about two payments a second. With 62, at edc43804, the bridges of 47ddc915 and 530cbd75 each carried about 19,300 payments in three minutes while they moved.
+About 850 of them were burns, mostly signed orders. Each ended once, and both audits were sound. That was one run, on two anvils.
