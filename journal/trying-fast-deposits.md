@@ -30,3 +30,14 @@ The monitor raised no false alarm. The manual's first command named a chain that
 
 After a too-deep reorg, it excused a second credit by any fill that had been signed before, even of a deposit below the fork. Such a deposit keeps its number, so its guard holds. The judge now excuses only deposits that the reorg reached, or that were in no block.
 Seeds 1 to 10,000 then passed, in 41 minutes on two workers of a busy machine. A seed takes about 0.44 s of CPU.
+
+## The scenarios, unchanged
+
+| Scenario | Commit | Cores | Median | p99 | Limit of 15 s |
+| --- | --- | --- | --: | --: | --- |
+| `fast` | 5019df0c | 14, shared with the next row and with other tests | 7.95 s | 14.11 s | met |
+| `fast-wallets` | 5019df0c | the same | 8.50 s | 15.03 s | **missed** |
+| `fast-wallets` | edc43804 | 18 of its own | 7.95 s | 14.73 s | met |
+
+In the run that missed, ordinary mints were slow too, with a p99 of 3.5 s against 2.0 s on cores of its own. So the crowding is the likely cause. The filler did not change between the two.
+The last p99 is 0.6 s above that of an earlier commit, which has not been traced.
