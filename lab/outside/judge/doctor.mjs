@@ -441,7 +441,7 @@ const OUTAGES = [
   ['a raid that goes on past the daily cap', money.boundIsExact, (r) => (r.raids[0].blocks.at(-2).paid += r.raids[0].dailyLeft / 2)],
   ['expired deposits that outrun the burst cap', money.boundIsExact, (r) => (r.raids[1].blocks[3].refunded += 750_000 * UNIT)],
   ['expired deposits that use up the daily cap', money.boundIsExact, (r) => r.raids[1].blocks.forEach((block) => (block.paid = 0))],
-  ['a guardian who can pause', money.rolesAreBounded, (r) => delete r.powers.find(({ role }) => role === 'guardian').error],
+  ['a guardian who can lower a cap', money.rolesAreBounded, (r) => delete r.powers.find(({ role, error }) => role === 'guardian' && error).error],
   ['a batch that pays a reference again', money.rulesHold, (r) => (r.rules.find(({ rule }) => /^a batched order .* paid$/.test(rule)).outcome = 'sent')],
   ['an admin who needs no timelock', money.rolesAreBounded, (r) => delete r.powers.findLast(({ functionName }) => functionName === 'setCaps').error],
   ['a rule that does not hold', money.rulesHold, (r) => (r.rules.find(({ outcome }) => outcome === 'reverted').outcome = 'passed')],

@@ -53,11 +53,19 @@ function refuse(r, what, status, code) {
   r.refusals.push({ amount, what, asked: at, at, status, code })
 }
 
+/** Gives a call's 503 twelve seconds after a time, and after the last fault. */
+function keepWaiting(r, call, since) {
+  const at = Math.max(...r.faults.map(({ ready }) => ready), r.reorgs.at(-1).at, since) + 12_000
+  r.calls.push({ ...call, asked: at - 4000, at, status: 503 })
+}
+
 function keepCancelling(r) {
   const { amount } = r.calls.findLast(({ what }) => what === 'cancel')
-  const at = Math.max(...r.faults.map(({ ready }) => ready), r.reorgs.at(-1).at, orderOf(r, { amount }).cancelling) + 12_000
-  r.calls.push({ what: 'cancel', amount, asked: at - 4000, at, status: 503, error: 'the payment will not be sent, but ends only once Brindle has' })
+  keepWaiting(r, { what: 'cancel', amount, error: 'the payment will not be sent, but ends only once Brindle has' }, orderOf(r, { amount }).cancelling)
 }
+
+/** The refusal of a small payment. */
+const aPending = (r) => r.calls.findLast(({ code, amount }) => code === 'refusal_pending' && amount < 100e6)
 
 function forgetEvent(way) {
   return (r, { number } = report(r, 'archive', 'sent')) => without(r, (each) => each.what === way && each.number === number)
@@ -136,6 +144,9 @@ export const GATEWAY = [
   ['a list in the wrong order', gateway.listsAreWhole, (r) => r.listings[0].amounts.reverse()],
   ['a 503 with no fault', gateway.requestsAreAnswered, (r) => r.calls.push({ ...r.calls.at(-1), asked: 0, at: 0, status: 503 })],
   ['a cancellation that waits for an undisturbed Brindle', gateway.requestsAreAnswered, keepCancelling],
+  ['a refusal that waits for an undisturbed Brindle', gateway.requestsAreAnswered, (r) => keepWaiting(r, aPending(r), aPending(r).at)],
+  ['a pending refusal that is then taken', gateway.pendingRefusalsAreGiven, (r) => (r.calls.findLast(({ key }) => key === aPending(r).key).status = 200)],
+  ['a pending refusal that never comes', gateway.pendingRefusalsAreGiven, (r) => r.calls.push({ ...aPending(r), key: 'forgotten' })],
   ['an event that the reader is not given', events.feedMissesNothing, forgetEvent('feed')],
   ['an event that is not posted', events.feedMissesNothing, forgetEvent('webhook')],
   ['a post with a wrong signature', events.webhookTellsEveryChange, (r) => (r.signedPosts[0].signature += '=')],

@@ -256,20 +256,30 @@ export function listsAreWhole(h, broke) {
 /** The leader's next transaction is in a block in this time, and a replica learns in that time that the block is final. */
 const [LINKED_MS, NOTICED_MS] = [2000, 1500]
 
-/** Whether a cancellation cannot yet have been final on Brindle. A reorg there, or a fault of the gateway or of a validator, starts that again. */
-function awaitsBrindle(h, { what, amount, at, error }) {
-  if (what !== 'cancel' || !/will not be sent, but ends only once/.test(error)) return false
+/** Whether what was asked for at a time cannot yet have been final on Brindle. A reorg there, or a fault of the gateway or of a validator, starts that again. */
+function awaitsBrindle(h, { amount, at }, firstAsked) {
   const faults = [...h.faults, ...h.copies].filter(({ began, targets }) => began < at && targets.some((name) => /^(gateway|brindle)/.test(name)))
   const reorgs = h.reorgs.filter(({ ledger, asked }) => ledger === 'brindle' && asked < at)
-  const since = Math.max(h.order.get(amount).cancelling, ...faults.map(({ ready }) => ready), ...reorgs.map((reorg) => reorg.at))
+  const since = Math.max(firstAsked, ...faults.map(({ ready }) => ready), ...reorgs.map((reorg) => reorg.at))
   const link = h.chain.brindle.find(({ stamp }) => stamp >= since + LINKED_MS)
   return !link || at < h.finality(link, amount).seen + NOTICED_MS
 }
 
-/** A refusal waits for Brindle too. The client repeats such a request only so often, and then ends the story. */
 const isPending = ({ code }) => code === 'refusal_pending'
+const isCancelling = ({ what, error }) => what === 'cancel' && /will not be sent, but ends only once/.test(error)
 
-/** A replica is excused while it or the database is out, and while another is frozen in a write. A cancellation also needs the ledgers. */
+/** A key whose refusal is pending is refused by every later answer of that database, and does get one. */
+export function pendingRefusalsAreGiven(h, broke) {
+  const [{ era }, callsOf, pending] = [reportsIn(h), index(h.calls, ({ key }) => key), h.calls.filter(isPending)]
+  for (const call of pending) {
+    const answers = callsOf(call.key).filter((later) => later.asked >= call.at && era(later) === era(call) && isDefinite(later.status))
+    if (answers.some(({ status }) => status < 400)) broke('it was taken after all', call, answers)
+    else if (!answers.length && era(call) === h.losses.length) broke('it was never refused', call)
+  }
+  return `${pending.length} answers about ${new Set(pending.map(({ key }) => key)).size} keys`
+}
+
+/** A replica is excused while it or the database is out, and while another is frozen in a write. A cancellation and a refusal also wait for Brindle. */
 export function requestsAreAnswered(h, broke) {
   const spans = [
     ...[...h.faults, ...h.copies].flatMap(({ verb, targets, began, down, ready = Infinity }) => [
@@ -278,9 +288,10 @@ export function requestsAreAnswered(h, broke) {
     ]),
     ...h.stalls.map((stall) => ({ ...stall, hits: () => true })),
   ]
-  const calm = h.calls.filter(
-    (call) => !isPending(call) && !awaitsBrindle(h, call) && !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)),
-  )
+  const pendingOf = index(h.calls.filter(isPending), ({ key }) => key)
+  const isWaiting = (call) =>
+    isPending(call) ? awaitsBrindle(h, call, pendingOf(call.key)[0].asked) : isCancelling(call) && awaitsBrindle(h, call, h.order.get(call.amount).cancelling)
+  const calm = h.calls.filter((call) => !isWaiting(call) && !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)))
   for (const call of calm) if (!isDefinite(call.status)) broke(`no fault explains that it had no answer within ${PATIENCE_MS} ms`, call)
   const waits = calm.flatMap(({ what, asked, at }) => (what === 'create' ? at - asked : [])).sort((a, b) => a - b)
   if (!waits.length) broke('nothing was asked without a fault')

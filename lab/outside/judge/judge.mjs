@@ -120,6 +120,7 @@ const PROMISES = new Map([
   [gateway.shortFloatKeepsOrder, 'while the float is short, instant payments wait in order and all others go on'],
   [gateway.listsAreWhole, "the gateway's lists have each matching payment once, in order"],
   [gateway.requestsAreAnswered, 'a replica of the gateway answers unless it or its database is out'],
+  [gateway.pendingRefusalsAreGiven, 'a request whose refusal is pending is then refused'],
   [events.feedMissesNothing, "a reader of the gateway's events misses none, from either replica, and nor does its webhook"],
   [events.webhookTellsEveryChange, "the gateway's posts are signed, and tell each payment's changes in order up to its end"],
   [payrolls.rowsArePaidOnce, 'each row of a payroll is paid once under its reference, however the file is run, and a refused file pays nothing'],
@@ -201,6 +202,7 @@ const ANY_GATEWAY = [
   gateway.reportsAreTrue,
   gateway.listsAreWhole,
   gateway.requestsAreAnswered,
+  gateway.pendingRefusalsAreGiven,
   events.webhookTellsEveryChange,
   webhooks.idsNameBodies,
 ]

@@ -189,7 +189,7 @@ export function boundIsExact(h, broke) {
 export function rolesAreBounded(h, broke) {
   const immediate = {
     monitor: ['pause'],
-    guardian: ['cancelAll'],
+    guardian: ['pause', 'cancelAll'],
     admin: ['pause', 'setMonitor', 'setListed', 'setRefused', 'lowerCaps', 'schedule', 'cancelAll'],
   }
   for (const attempt of h.powers) {

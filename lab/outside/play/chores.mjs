@@ -101,7 +101,8 @@ export async function auditInFull(stage) {
 export async function damageRecord(stage) {
   const { network } = stage
   const signer = network.named('signer-5')
-  const copies = (pattern) => readdirSync(join(signer.dir, 'data')).flatMap((name) => (pattern.test(name) ? join(signer.dir, 'data', name) : []))
+  const files = () => readdirSync(join(signer.dir, 'data'), { recursive: true, withFileTypes: true })
+  const copies = (pattern) => files().flatMap(({ parentPath, name }) => (pattern.test(name) ? join(parentPath, name) : []))
   const stateAfter = async (pattern, harm) => {
     await network.kill(signer)
     for (const file of copies(pattern)) harm(file)

@@ -1,6 +1,6 @@
 // Senders who use the SDK against themselves. A cancellation races a sponsor, two orders race under one reference, and many batches are in flight at once.
 import { authorize, burn, cancel, createTrestle, deposit, send, sendBatch, submitBatch } from '@trestle/sdk'
-import { fallback, formatUnits, keccak256, maxUint256, toHex, http as transport } from 'viem'
+import { formatUnits, keccak256, maxUint256, toHex, http as transport } from 'viem'
 import { eventually, pick, repeat, timed } from './ask.mjs'
 import { seconds } from './faults.mjs'
 import { askReference } from './questions.mjs'
@@ -25,7 +25,7 @@ export async function fundContestants({ network, sender, users, errands }) {
 export async function contest(stage, signal) {
   const { network, record } = stage
   Object.assign(record, { contests: [], references: [] })
-  const client = createTrestle({ deployment: network.listed, ...byLedger((ledger) => fallback(network.validators(ledger).map(({ rpc }) => transport(rpc)))) })
+  const client = createTrestle({ deployment: network.listed, ...byLedger((ledger) => network.validators(ledger).map(({ rpc }) => transport(rpc))) })
   const rounds = async (play, ledger, pause) => {
     const played = []
     await repeat(signal, pause, () => played.length < MOST_CONTESTS && played.push(play(stage, client, ledger, played.length + 1)))

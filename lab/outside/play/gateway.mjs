@@ -36,7 +36,8 @@ export class Gateway {
     const text = typeof body === 'string' ? body : JSON.stringify(body)
     const { result, error, asked, at } = await timed(() => exchange(`${replica.url}/v1/${path}`, text, headers, PATIENCE_MS))
     const json = result && JSON.parse(result.reply)
-    const call = { what, amount, by: replica.name, asked, at, status: result?.status, code: json?.error?.code, error: json?.error?.message ?? error }
+    const call = { what, key, amount, by: replica.name, asked, at, status: result?.status, code: json?.error?.code, error: json?.error?.message ?? error }
+    if (call.code === 'refusal_pending') call.amount = amountOf(body.order ?? body)
     this.record.calls.push(call)
     return { ...call, json }
   }

@@ -58,10 +58,16 @@ const birthOf = (pid) => statOf(pid)[19]
 /** A scenario in which the services' nodes have the limits of a hosted provider, and stock geth's fee cap. */
 export const HOSTED = 'duration = "1m"\n\n[providers]\nmax_reply_mib = 10\nmax_logs = 10_000\nmax_range = 2_000\nfee_cap = 1\nkeep_states = 128\n'
 
+/** A lone URL must say that it is no load balancer, or a reader cannot tell of a transaction that it does not show. */
+const declared = (urls) => (urls.length === 1 ? [`${urls[0]}#one-node`] : urls)
+
+/** The flags that give a command one node of each ledger. */
+export const nodeFlags = (urlOf) => LEDGERS.flatMap((ledger) => [`--${ledger}`, ...declared([urlOf(ledger)])])
+
 /** An edit of a config that gives it other nodes of some ledgers. */
 export const withNodes = (nodes) => (toml) =>
   Object.entries(nodes).reduce(
-    (text, [ledger, urls]) => text.replace(new RegExp(`(\\[${ledger}\\]\\n[^[]*?)urls = .*`), `$1urls = ${JSON.stringify(urls)}`),
+    (text, [ledger, urls]) => text.replace(new RegExp(`(\\[${ledger}\\]\\n[^[]*?)urls = .*`), `$1urls = ${JSON.stringify(declared(urls))}`),
     toml,
   )
 
@@ -214,7 +220,7 @@ export class Network {
   tryAdmin = (...args) => this.tryAs('admin', args)
 
   tryAs(role, args, { nodes: others = {}, timeout = 240_000 } = {}) {
-    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, others[ledger] ?? this.named(`monitor/${ledger}`).rpc + this.nodePath])
+    const nodes = nodeFlags((ledger) => others[ledger] ?? this.named(`monitor/${ledger}`).rpc + this.nodePath)
     const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
     return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], timeout)
   }

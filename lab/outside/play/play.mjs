@@ -56,17 +56,17 @@ const LISTS = [
   'stalls',
   'ticks',
   'reorgs',
-  'troubles',
 ]
 
 /**
+ * Fills in a record that has its `story` and a list of `troubles`.
  * A story has settings, and steps to take `before` and `during` the traffic, while that is `ending`, and `after` it has. Only `during` is required.
  * The blocks, orders and faults of its `epilogue` are not recorded. `reach` is told when the network begins to drain.
  */
-export async function play(name, bin, dir, say, reach) {
-  const story = { ...DEFAULTS, ...(await import(`../stories/${name}.mjs`)).default }
+export async function play(record, bin, dir, say, reach) {
+  const story = { ...DEFAULTS, ...(await import(`../stories/${record.story}.mjs`)).default }
   const network = await Network.start(bin, dir, story)
-  const record = { story: name, forms: story.forms, ...openRecord(network) }
+  Object.assign(record, { forms: story.forms, ...openRecord(network) })
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
   const users = new Users(network, sender, record, story)
   const [watching, sending] = [new AbortController(), new AbortController()]
@@ -102,7 +102,6 @@ export async function play(name, bin, dir, say, reach) {
   network.stop()
   record.troubles.push(...network.panics())
   network.eraseData()
-  return record
 }
 
 function openRecord(network) {

@@ -1,5 +1,6 @@
 // One question to the command or to a replica, written down with its answer and the blocks that the answer names.
 import { http, pick, timed } from './ask.mjs'
+import { nodeFlags } from './network.mjs'
 import { byLedger, DIRECTION, LEDGERS, plain } from './wire.mjs'
 
 /** A command with a list of bad nodes is stopped after this long. */
@@ -102,7 +103,7 @@ export async function auditThrough(network, record, file) {
 
 /** Runs the audit with no file, through one node of each ledger. */
 export async function askAudit(network, record, urls = byLedger((ledger) => pick(network.nodes(ledger)).rpc + network.nodePath)) {
-  const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, urls[ledger]])
+  const flags = nodeFlags((ledger) => urls[ledger])
   const nodes = LEDGERS.map((ledger) => network.nodes(ledger).find(({ rpc }) => rpc + network.nodePath === urls[ledger])?.name)
   const { json, noted } = await askCommand(network, ['audit', '--deployment', network.deployment, ...flags], { nodes })
   record.audits.push({ ...noted, flags, json })

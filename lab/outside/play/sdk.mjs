@@ -9,7 +9,7 @@ const briefly = () => AbortSignal.timeout(30_000)
 export class Sdk {
   constructor(network, record, api) {
     const nodes = byLedger((ledger) => pick(network.validators(ledger)))
-    this.client = createTrestle({ deployment: network.listed, api: api.url, ...byLedger((ledger) => transport(nodes[ledger].rpc)) })
+    this.client = createTrestle({ deployment: network.listed, api: api.url, oneNode: true, ...byLedger((ledger) => transport(nodes[ledger].rpc)) })
     Object.assign(this, { record, ofReplica: { by: api.name, via: 'SDK' }, ofNodes: { by: 'SDK', nodes: Object.values(nodes).map(({ name }) => name) } })
   }
 

@@ -6,6 +6,7 @@ import { eventually, read, repeat, rpc, statusOf, timed, view } from './ask.mjs'
 import { endorse, expectExit, forAnHour, note, passes } from './drills.mjs'
 import { seconds } from './faults.mjs'
 import { forgery, invented } from './forge.mjs'
+import { nodeFlags } from './network.mjs'
 import { askAudit } from './questions.mjs'
 import { bothPaused } from './runbook.mjs'
 import { byLedger, LEDGERS, laneOf, UNIT } from './wire.mjs'
@@ -62,7 +63,7 @@ export function publish({ deployment }, file) {
 /** The runbook's six steps. */
 export async function move(stage) {
   const { network, record, sender, users, faults, errands, say } = stage
-  const { file, tables } = await deploy(stage, 'successor', errands.wallets[7], { contracts: [3, 3], top: 'predecessor = "deployment.toml"' })
+  const { file, tables } = await deploy(stage, 'successor', errands.wallets[7], { contracts: [7, 8], top: 'predecessor = "deployment.toml"' })
   for (const ledger of LEDGERS) record.ledgers[ledger].successor = tables[ledger].bridge
   const approve = (wallet) =>
     sender.call('ashgrove', wallet, tables.ashgrove.token, 'approve', [tables.ashgrove.bridge, maxUint256], { ifDropped: () => approve(wallet) })
@@ -97,7 +98,7 @@ export async function move(stage) {
     moving.abort()
     await Promise.all(following)
   }
-  const nodes = LEDGERS.flatMap((ledger) => [`--${ledger}`, nodeOf(network, ledger).rpc])
+  const nodes = nodeFlags((ledger) => nodeOf(network, ledger).rpc)
   await expectExit(
     stage,
     'the old file says that the bridge has moved',

@@ -100,7 +100,7 @@ function changeSettings(network, ledger) {
 /** Sends each order in three ways at once, each through nodes of its own. Afterwards it sends each again, in case a reorg dropped it. */
 async function race({ network, record, users }, ledger, signal) {
   const [account, sponsor] = [users.commander, network.account('attacker')]
-  const client = () => createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc)) })
+  const client = () => createTrestle({ deployment: network.listed, oneNode: true, ...byLedger((each) => transport(pick(network.nodes(each)).rpc)) })
   const [make, verb] = ledger === 'ashgrove' ? [deposit, 'deposit'] : [burn, 'burn']
   const briefly = () => AbortSignal.timeout(15_000)
   const ways = {

@@ -86,7 +86,11 @@ const byText = ({ amount }) => ({ reference: `order-${amount}` })
 const byNumber = (_, number) => ({ numbered: { series: 'payroll', number } })
 
 async function sendMany({ network, users }, ledger, length, nameOf) {
-  const client = createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)) })
+  const client = createTrestle({
+    deployment: network.listed,
+    oneNode: true,
+    ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)),
+  })
   const orders = Array.from({ length }, () => users.order(ledger, users.commander, 'by the SDK', 1, pick(users.recipients)))
   const make = (order, number) =>
     (ledger === 'ashgrove' ? deposit : burn)({ to: order.recipient, amount: formatUnits(BigInt(order.amount), 6), ...nameOf(order, number) })

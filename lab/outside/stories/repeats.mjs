@@ -1,9 +1,7 @@
 // Payments come again in other guises: at the other speed, under a key in quotes, by the public route or a stranger after a cancellation, as
 // retyped or renumbered rows of a payroll, after a backup was copied over a crashed database, and after the retention. The dollar is paused briefly.
-import { execFile } from 'node:child_process'
 import { copyFileSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
-import { promisify } from 'node:util'
 import { eventually, pick } from '../play/ask.mjs'
 import { Company, dollars } from '../play/company.mjs'
 import { expectExit, note } from '../play/drills.mjs'
@@ -125,10 +123,10 @@ async function toAContract({ network, record, users }) {
 /** The backup has an order that is paid later, and a payment that is cancelled later. The crashed database's log stays beside it. */
 async function overACrashedDatabase(stage) {
   const [{ network, record, faults }, { gateway }] = [stage, company]
-  const [database, backup] = ['data/gateway.db', 'backup.db'].map((name) => join(network.named('gateway-1').dir, name))
+  const [database, backup, config] = ['data/gateway.db', 'backup.db', 'config.toml'].map((name) => join(network.named('gateway-1').dir, name))
   const [held, withdrawn] = [await signed(true, 'brindle', { fate: 'held' }), payment(false, 'treasury', { fate: 'withdrawn' })]
   await gateway.createMany([held, withdrawn])
-  await promisify(execFile)('sqlite3', [database, `VACUUM INTO '${backup}'`])
+  await expectExit(stage, 'a running gateway is backed up', 0, /^/, network.run(['gateway', 'backup', backup, '--config', config]))
   const orders = [held, ...Array.from({ length: 20 }, (_, i) => payment(true, i % 2 ? 'instant' : 'treasury'))]
   await Promise.all([gateway.createMany(orders), gateway.cancel(withdrawn)])
   await reach('succeeded', ...orders)

@@ -6,6 +6,7 @@ import { eventually, pick, rpc, statusOf, view } from '../play/ask.mjs'
 import { expectExit, note } from '../play/drills.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
+import { nodeFlags } from '../play/network.mjs'
 import { askAudit } from '../play/questions.mjs'
 import { bothPaused, expectIncident } from '../play/runbook.mjs'
 import { askEveryone } from '../play/watchers.mjs'
@@ -40,7 +41,7 @@ const stateOf = ({ network }, ledger) => statusOf(network.named(`monitor/${ledge
 
 /** What a command prints for a multisig: each ledger's last call of the executor. */
 async function print({ network }, command) {
-  const nodes = LEDGERS.flatMap((ledger) => [`--${ledger}`, network.named(`monitor/${ledger}`).rpc])
+  const nodes = nodeFlags((ledger) => network.named(`monitor/${ledger}`).rpc)
   const attempt = async () => {
     const { stdout, stderr } = await network.run(['admin', command, '--calldata', '--deployment', network.deployment, ...nodes])
     const calls = [...stdout.matchAll(/chain (\d+)\s+to +\S+\s+data +(\S+)/g)]

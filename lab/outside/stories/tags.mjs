@@ -133,7 +133,7 @@ daily_cap = "2000000000"
 burst_cap = "5000000"
 burst_refill = "5s"`
   const mistakes = { 'that has no tag': [network.named('monitor/brindle').untagged, /finalized|tag/] }
-  return deploy(stage, 'tagged', errands.wallets[6], { contracts: [9, 10], top, each, mistakes })
+  return deploy(stage, 'tagged', errands.wallets[6], { contracts: [15, 17], top, each, mistakes })
 }
 
 /** Each step is noted before any node shows it. */
