@@ -3,7 +3,7 @@
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway sim-filler fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
 .PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors test-deploy
-.PHONY: contracts build-contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
+.PHONY: contracts build-contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web reference
 
 GOLANGCI_VERSION := v2.15.0
 GOVULNCHECK_VERSION := v1.11.0
@@ -224,6 +224,10 @@ endif
 ifneq ($(filter-out scale answers sending,$(or $(ONLY),all)),)
 	bin/trestle-lab bench $(filter-out scale answers sending,$(ONLY))
 endif
+
+# Run after a change to a command's help, a setting, an HTTP operation, an error code or a stage.
+reference:
+	go test ./cmd/trestle -count 1 -run TestTheReferenceIsCurrent -update
 
 # Run after any change to the contracts.
 bindings: $(NPM)

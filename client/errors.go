@@ -50,8 +50,15 @@ var (
 
 // These match a *UsedError.
 var (
-	ErrUsed      = reading.ErrUsed
-	ErrConflict  = reading.ErrConflict
+	// ErrUsed means that a reference has been used. It matches every *UsedError, which lists the references.
+	ErrUsed = reading.ErrUsed
+
+	// ErrConflict comes with ErrUsed. A reference has paid another recipient or amount.
+	ErrConflict = reading.ErrConflict
+
+	// ErrCancelled comes with ErrUsed. A reference has been cancelled.
 	ErrCancelled = reading.ErrCancelled
-	ErrExpired   = reading.ErrExpired
+
+	// ErrExpired comes with ErrUsed. A number is behind its window, so the ledger no longer says whether it was paid.
+	ErrExpired = reading.ErrExpired
 )

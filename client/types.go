@@ -73,17 +73,17 @@ type Call = sending.Call
 //		Deployment protocol.Deployment `toml:"-"`
 //		// Network lists all routes. Without it, the Deployment is the only one.
 //		Network protocol.Network `toml:"-"`
-//		// Signers are the base URLs of the signers' feeds.
+//		// Signers are the base URLs of the signers' feeds. List all of them, each once.
 //		Signers []string `toml:"signers"`
 //		// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 //		SignersCA string `toml:"signers_ca,omitempty"`
 //		// Ashgrove has the nodes of the home ledger, and Brindle those of the destination of the route in use.
 //		Ashgrove NodeConfig `toml:"ashgrove"`
 //		Brindle  NodeConfig `toml:"brindle,omitempty"`
-//		// Routes has the nodes of other routes' destinations, by name.
+//		// Routes is one table for each other route that you use, with the same keys as `[brindle]`.
 //		Routes configfile.Routes[NodeConfig] `toml:"route,omitempty"`
-//		// CacheDir, if set, keeps what a sender paid in batches through a bridge of version 1, which is otherwise read once by each
-//		// Client. It is safe to delete.
+//		// CacheDir is a folder for payrolls' records and for history that is slow to read. The commands default to `trestle` in your
+//		// cache folder.
 //		CacheDir string `toml:"cache_dir,omitempty"`
 //		// KeepPending keeps the client from replacing a transaction of the key that it did not send. By default it replaces one
 //		// that has held up a payment for six blocks.
@@ -144,9 +144,11 @@ type FastQuote = reading.FastQuote
 // File is a client's TOML file. Its paths are relative to its own folder.
 //
 //	type File struct {
+//		// DeploymentFile is the path of the public network file, or of one route's deployment file.
 //		DeploymentFile string `toml:"deployment"`
 //		Config
-//		Key KeyFile `toml:"key"` // needed only to send
+//		// Key is the sender's key. It is needed only to send.
+//		Key KeyFile `toml:"key"`
 //	}
 //
 //	// Validate reports missing or malformed settings.
@@ -205,11 +207,12 @@ type Lost = following.Lost
 // NodeConfig says how to reach one ledger.
 //
 //	type NodeConfig struct {
-//		// URLs are ws or http nodes. The client asks all of them, and needs more than half to agree.
+//		// URLs are the ledger's nodes, by ws or http: one, or three or more, of which more than half must agree.
 //		URLs []string `toml:"urls"`
-//		// MaxFeeGwei is the highest gas price that the client will pay. Zero means 500.
+//		// MaxFeeGwei is the highest gas price to pay.
 //		MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`
-//		// MaxHeadAge is how old the newest block may be before the client says that it cannot tell. Zero means 40 seconds.
+//		// MaxHeadAge is how old the newest block may be before the answer is "cannot tell". On a chain without empty blocks, set it
+//		// above the longest idle time.
 //		MaxHeadAge Duration `toml:"max_head_age,omitempty"`
 //	}
 //

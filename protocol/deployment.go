@@ -92,7 +92,9 @@ func (e End) MintsIssuersToken(side Side) bool {
 
 // Labels are what customers are shown of a ledger. No contract or signature depends on them, so they may be edited.
 type Labels struct {
-	Name        string `toml:"name,omitempty"         json:"name,omitempty"` // such as "Ethereum"
+	// Name is the ledger's name, such as "Ethereum".
+	Name string `toml:"name,omitempty"         json:"name,omitempty"`
+	// TokenSymbol is the symbol of the token on that ledger.
 	TokenSymbol string `toml:"token_symbol,omitempty" json:"token_symbol,omitempty"`
 	// Explorer is the base URL of a block explorer that serves /tx/HASH and /address/ADDRESS (EIP-3091).
 	Explorer string `toml:"explorer,omitempty" json:"explorer,omitempty"`

@@ -36,9 +36,9 @@ type FillOutcome string
 const (
 	FillWaiting   FillOutcome = "waiting"    // the deposit is on its way to the filler
 	FillRepaid    FillOutcome = "repaid"     // the deposit was minted to the filler
-	FillNotRepaid FillOutcome = "not_repaid" // the deposit was refunded
+	FillNotRepaid FillOutcome = "not_repaid" // the deposit goes back to its sender. The recipient has been paid, so do not pay again
 	FillVoided    FillOutcome = "voided"     // a repair voided the deposit, and a delivery that it rewound may have repaid the filler
-	FillUnbacked  FillOutcome = "unbacked"   // a reorg removed the deposit, which repays the filler if it is made again
+	FillUnbacked  FillOutcome = "unbacked"   // a reorg removed the deposit. Made again with the same `offer.lot`, it repays the filler and does not pay the recipient twice
 )
 
 // Filling is the fact that a filler has paid a fast deposit's recipient.

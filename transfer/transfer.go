@@ -16,26 +16,26 @@ type Stage string
 
 // The stages of a transfer that is on its way. A reorg can move a transfer back until it is Final.
 const (
-	Pending    Stage = "pending"    // its transaction is waiting for a block
-	Reorged    Stage = "reorged"    // a reorg replaced its block, and its transaction has sent no transfer up to AsOf
-	Confirming Stage = "confirming" // it does not yet have the confirmations that its lane requires
-	Signing    Stage = "signing"    // it is confirmed, but has too few signatures
-	Ready      Stage = "ready"      // it is signed, and waiting to be relayed
-	Held       Stage = "held"       // the two ledgers disagree about its lane, so it waits for a repair
-	Refunding  Stage = "refunding"  // it is on its way back; Transfer.Refund shows the progress of a skipped deposit's refund
-	Forwarding Stage = "forwarding" // an onward burn has reached Ashgrove; Transfer.Onward shows the rest of its way
+	Pending    Stage = "pending"    // its transaction is waiting for a block, and no money has moved
+	Reorged    Stage = "reorged"    // a reorg replaced its block, and its transaction has sent no transfer since. Only a wait that saw the block can report this
+	Confirming Stage = "confirming" // it has been sent, and needs more confirmations
+	Signing    Stage = "signing"    // it is confirmed, and needs more signatures
+	Ready      Stage = "ready"      // it is signed, and waits to be delivered
+	Held       Stage = "held"       // the two ledgers disagree about its lane, so nobody knows where the money is until they agree or are repaired
+	Refunding  Stage = "refunding"  // it is on its way back to the sender. `skipped` says why, and `refund` shows the progress
+	Forwarding Stage = "forwarding" // an onward transfer has reached the home ledger. `onward` shows the rest of its way
 )
 
 // The stages in which a transfer ends. Minted and Released always mean that the recipient got it on this route's other ledger.
 const (
-	Minted   Stage = "minted"
-	Released Stage = "released"
+	Minted   Stage = "minted"   // the recipient has the whole amount in backed tokens
+	Released Stage = "released" // the recipient has the whole amount in dollars
 	Repaid   Stage = "repaid"   // a filler paid the recipient the amount less its fee, and the deposit was minted to that filler
-	Arrived  Stage = "arrived"  // an onward burn was minted to its recipient on its last ledger
-	Refunded Stage = "refunded" // its sender, or its refund address, was paid on Ashgrove
-	Owed     Stage = "owed"     // the token refused the recipient, so the Escrow keeps the money as a debt
-	Voided   Stage = "voided"   // a repair cancelled it or its debt; Transfer.Void says who got the money, which need not be the recipient
-	Failed   Stage = "failed"   // its transaction reverted, or sent nothing after a reorg; Transfer.PaidBy says if another paid its reference
+	Arrived  Stage = "arrived"  // the recipient of an onward transfer has the money on the last ledger
+	Refunded Stage = "refunded" // the sender, or an onward transfer's refund address, has the dollars on the home ledger
+	Owed     Stage = "owed"     // the dollar token blocks the payee, so the Escrow keeps the money as a debt. Once that is paid, the stage is `released` or `refunded`
+	Voided   Stage = "voided"   // a repair cancelled it or its debt. `void.outcome` says who got the money, which need not be the recipient
+	Failed   Stage = "failed"   // its transaction reverted or sent no transfer, so that transaction moved no money
 )
 
 // Reason is what a transfer is waiting for.
@@ -43,19 +43,19 @@ type Reason string
 
 // The reasons.
 const (
-	ForBlock    Reason = "block"     // a block of the source in which it is sent
+	ForBlock    Reason = "block"     // a block that includes its transaction
 	ForDepth    Reason = "depth"     // confirmations
 	ForQuorum   Reason = "quorum"    // signatures
-	ForDelivery Reason = "delivery"  // a coordinator, or `trestle relay`
-	ForCap      Reason = "cap"       // room under the destination's caps, for it or a transfer ahead of it
-	ForPause    Reason = "pause"     // the admin to resume the destination
-	ForToken    Reason = "token"     // the issuer of the destination's token, who has stopped the bridge from paying or minting
-	ForBacking  Reason = "backing"   // a refill, because the Escrow holds too little to pay it
-	ForWindDown Reason = "wind_down" // the admin to share a loss, and resume the destination for exits
-	ForRepair   Reason = "repair"    // the destination has taken entries that the source does not have
-	ForForward  Reason = "forward"   // a coordinator, or anyone, to have the Forwarder send it on
-	ForReturn   Reason = "return"    // a coordinator, or anyone, to have the Forwarder pay its refund address
-	ForRoute    Reason = "route"     // news of the second route, which this reader does not serve or cannot read now
+	ForDelivery Reason = "delivery"  // a coordinator's transaction, or your own `trestle relay`
+	ForCap      Reason = "cap"       // room under the destination's caps, for it or for a transfer ahead of it in its lane
+	ForPause    Reason = "pause"     // the admin to resume the destination. This overrides the reasons from `depth` to `backing`
+	ForToken    Reason = "token"     // the issuer of the destination's token, who has paused it, blocked the bridge or left it too little room to mint
+	ForBacking  Reason = "backing"   // a loss to be made good or shared, because the Escrow holds too little to pay it
+	ForWindDown Reason = "wind_down" // the admin to share a loss, and resume the destination for exits. This takes the place of `pause`
+	ForRepair   Reason = "repair"    // the ledgers to agree again, or the admin to repair the bridge after a forgery or a deep reorg
+	ForForward  Reason = "forward"   // anyone to send an onward transfer on, until `onward.forward_by`
+	ForReturn   Reason = "return"    // anyone to have the Forwarder pay the refund address, since that time has passed
+	ForRoute    Reason = "route"     // news of an onward transfer's second route. The reader's file must list current nodes of that route
 )
 
 // SkipCause is why Brindle did not mint a deposit.
@@ -172,10 +172,10 @@ type VoidOutcome string
 
 // The outcomes.
 const (
-	VoidPaid     VoidOutcome = "paid"     // the recipient got it
-	VoidRefunded VoidOutcome = "refunded" // the recipient got nothing, and it went or is going back to the sender
-	VoidOwed     VoidOutcome = "owed"     // the Escrow recorded it as a debt to the recipient
-	VoidUnknown  VoidOutcome = "unknown"  // no delivery matches it, or several that ended differently do
+	VoidPaid     VoidOutcome = "paid"     // the recipient was paid
+	VoidRefunded VoidOutcome = "refunded" // the recipient got nothing, and the money went or is going back to the sender
+	VoidOwed     VoidOutcome = "owed"     // the Escrow recorded a debt to the recipient, which may have been paid since
+	VoidUnknown  VoidOutcome = "unknown"  // no delivery matches it, or several that ended differently do. Check the recipient's token transfers
 )
 
 // Void describes the delivery that carried out a transfer before a repair voided it. A forgery or a deep reorg changes

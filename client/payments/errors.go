@@ -7,30 +7,30 @@ type Code string
 
 // The codes, with their HTTP statuses. A Client repeats a request that gets 429 or 503.
 const (
-	InvalidRequest      Code = "invalid_request"      // 400
-	InvalidSignature    Code = "invalid_signature"    // 400
-	OrderExpired        Code = "order_expired"        // 400
-	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the Quote
-	Unauthorized        Code = "unauthorized"         // 401
+	InvalidRequest      Code = "invalid_request"      // 400: the request is malformed, and `field` names what is wrong
+	InvalidSignature    Code = "invalid_signature"    // 400: an order's signature does not hold
+	OrderExpired        Code = "order_expired"        // 400: an order's `valid_before` has passed, or is too near
+	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the gateway's quote
+	Unauthorized        Code = "unauthorized"         // 401: the API key is missing, unknown or revoked
 	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope, or its account is suspended
-	LimitExceeded       Code = "limit_exceeded"       // 403
+	LimitExceeded       Code = "limit_exceeded"       // 403: the API key or its account would go over a limit
 	NotFound            Code = "not_found"            // 404: the path has no operation, or names nothing that exists
-	IdempotencyConflict Code = "idempotency_conflict" // 409: the key was used with another body
-	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has the order or the ledger_reference
-	NotCancellable      Code = "not_cancellable"      // 409
+	IdempotencyConflict Code = "idempotency_conflict" // 409: the idempotency key was used with another body. Look that payment up by its key
+	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has this order or `ledger_reference`
+	NotCancellable      Code = "not_cancellable"      // 409: the payment is no longer queued, or its `ledger_reference` has been paid
 	AlreadyDecided      Code = "already_decided"      // 409: a screening decision comes after the payment has gone the other way
 	AlreadyExists       Code = "already_exists"       // 409: an account has that name
-	ListChanged         Code = "list_changed"         // 409: the accounts have changed since the list that is confirmed
+	ListChanged         Code = "list_changed"         // 409: the accounts have changed since the list that the owner confirms
 	NotBooked           Code = "not_booked"           // 409: the statement's period has no final block yet
-	PeriodPruned        Code = "period_pruned"        // 410: the statement's period begins before what is kept
-	PaymentPruned       Code = "payment_pruned"       // 410: the payment has ended, and is past the retention
-	PaymentUnknown      Code = "payment_unknown"      // 410: the gateway has lost the payment, or never issued the ID
-	EventsPruned        Code = "events_pruned"        // 410: some events after the given one are past the retention
-	TooLarge            Code = "too_large"            // 413
-	QueueFull           Code = "queue_full"           // 429
-	Unavailable         Code = "unavailable"          // 503: the request may or may not have been stored
-	RefusalPending      Code = "refusal_pending"      // 503: a repeat gets the refusal, once that would outlive the database
-	NeedsRecovery       Code = "needs_recovery"       // 503
+	PeriodPruned        Code = "period_pruned"        // 410: the statement's period begins before what is kept. The message names the first time that works
+	PaymentPruned       Code = "payment_pruned"       // 410: the payment ended longer ago than the `retention`. The message has its status
+	PaymentUnknown      Code = "payment_unknown"      // 410: the gateway never issued the ID, or a restore has lost the payment. If you were given the ID, repeat the request with its key
+	EventsPruned        Code = "events_pruned"        // 410: some events above `after` are past the `retention`. Start again from 0
+	TooLarge            Code = "too_large"            // 413: the body is over its limit
+	QueueFull           Code = "queue_full"           // 429: the queue is longer than `max_queue`, so wait for `Retry-After`. After an API key's 100,000th refusal of a day, this replaces any other
+	Unavailable         Code = "unavailable"          // 503: the replica is starting, or cannot reach its database or nodes. The request may have been stored, so repeat it
+	RefusalPending      Code = "refusal_pending"      // 503: a repeat will be refused, for the cause in the message, once the refusal is safely recorded
+	NeedsRecovery       Code = "needs_recovery"       // 503: the database has lost data, and an operator must recover it or the owner confirm the accounts
 )
 
 func (c Code) Error() string { return string(c) }

@@ -13,8 +13,10 @@ import (
 
 // FeeRate is what a gateway charges in the token for sending one order.
 type FeeRate struct {
-	Fixed    protocol.Amount `json:"fixed" toml:"fixed"`
-	ShareBps uint16          `json:"share_bps" toml:"share_bps" doc:"Ten-thousandths of the amount, rounded down to a millionth of a dollar."`
+	// Fixed is the dollars charged for each order.
+	Fixed protocol.Amount `json:"fixed" toml:"fixed"`
+	// ShareBps is a further charge, in ten-thousandths of the amount.
+	ShareBps uint16 `json:"share_bps" toml:"share_bps" doc:"Ten-thousandths of the amount, rounded down to a millionth of a dollar."`
 }
 
 // Of returns the fee for an amount of up to protocol.MaxAmount.

@@ -59,18 +59,18 @@ type Status string
 const (
 	Queued    Status = "queued"    // it is on disk, and can be cancelled
 	Sending   Status = "sending"   // it is in a batch, which may have been signed
-	Sent      Status = "sent"      // it is in a block of its source
+	Sent      Status = "sent"      // it is in a block of its source. A reorg can move it back to `sending`
 	Delivered Status = "delivered" // the recipient can spend it, but its transfer is not final yet
-	Owed      Status = "owed"      // the dollar token refused the recipient, so the Escrow keeps it as a debt until it can be paid
+	Owed      Status = "owed"      // the dollar's issuer blocks the recipient, or the sender of a refunded deposit, so the Escrow keeps the money as a debt
 )
 
 // A payment ends with one of these, which never changes.
 const (
-	Succeeded Status = "succeeded"
+	Succeeded Status = "succeeded" // it has arrived, in a final block
 	Refunded  Status = "refunded"  // it was not minted, and the sender has the dollars on the home ledger
-	Voided    Status = "voided"    // a repair of the bridge cancelled it
-	Failed    Status = "failed"    // no ledger has paid it, or ever will
-	Cancelled Status = "cancelled" // the same, because the company asked
+	Voided    Status = "voided"    // a repair of the bridge cancelled it, or the reorg behind that repair dropped it. Its `reason` says where the money is
+	Failed    Status = "failed"    // no ledger has paid it, or ever will. With the reason `reference_used`, another payment may have its reference
+	Cancelled Status = "cancelled" // the company cancelled it, and no ledger will ever pay it
 )
 
 // Ended reports whether the status can no longer change.

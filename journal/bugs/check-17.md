@@ -5,7 +5,7 @@ Test: make check-promises STORIES="theft debts slips"
 
 **Found by** the outside check. In each of three stories, one to three questions got a 503 within 11 s of a forgery.
 
-**Cause.** The judge. Until both ends are paused, or the displaced entry is confirmed, a forgery looks like lag, and [the manual](../../docs/stages.md#held-or-cannot-tell) says that readers cannot tell.
+**Cause.** The judge. Until both ends are paused, or the displaced entry is confirmed, a forgery looks like lag, and [the manual](../../docs/reference/stages.md#held-or-cannot-tell) says that readers cannot tell.
 The judge had learned that rule only for honest lag. A replica also holds back a block that does not fit for up to 8 s, so it meets the forgery and the pause that much later.
 In `debts` its Brindle ran ahead of the block of Ashgrove that it held back, and one 503 was for a sound lane.
 

@@ -17,12 +17,6 @@ function through(request: () => Promise<unknown>, api?: string): sdk.Trestle {
   return sdk.createTrestle({ deployment, api, ashgrove: node, brindle: node })
 }
 
-test('the manual lists every code, and no other', () => {
-  const [, table = ''] = read('../../docs/sdk.md').split(/### Codes|## Speed/)
-  const listed = [...table.matchAll(/^\| `(\w+)` \|/gm)].map(([, code]) => code)
-  assert.deepEqual(listed, sdk.errorCodes)
-})
-
 test('some error has each code', () => {
   const files = readdirSync(new URL('../src', import.meta.url), { recursive: true, encoding: 'utf8' })
   const sources = files

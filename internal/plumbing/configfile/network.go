@@ -15,13 +15,16 @@ import (
 
 // NetworkFile is the public file that names the ledgers, and lists each route's deployment file.
 type NetworkFile struct {
-	Home   string      `toml:"home,omitempty"` // the home ledger's name, "ashgrove" by default
+	// Home is the home ledger's name. The default is "ashgrove".
+	Home   string      `toml:"home,omitempty"`
 	Routes []RouteFile `toml:"route"`
 }
 
 // RouteFile is one route of a NetworkFile.
 type RouteFile struct {
-	Name       string `toml:"name"`
+	// Name is the name of the route and of its destination.
+	Name string `toml:"name"`
+	// Deployment is the path of the route's deployment file.
 	Deployment string `toml:"deployment"`
 }
 

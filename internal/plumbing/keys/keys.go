@@ -25,18 +25,26 @@ type Key interface {
 // Config is the [key] table: a keystore, a hardware module or a KMS. A secret has a file or a variable of its own, to keep it
 // out of arguments and configs.
 type Config struct {
-	Keystore     string `toml:"keystore"` // an encrypted file in the Web3 Secret Storage format
+	// Keystore is an encrypted key file, in the Web3 Secret Storage format.
+	Keystore string `toml:"keystore"`
+	// PasswordFile is the file that holds the keystore's password.
 	PasswordFile string `toml:"password_file"`
 	PKCS11       PKCS11 `toml:"pkcs11,omitempty"`
-	AWSKMS       KMS    `toml:"aws_kms,omitempty"`
-	GoogleKMS    KMS    `toml:"google_kms,omitempty"`
+	// AWSKMS is a key in AWS KMS.
+	AWSKMS KMS `toml:"aws_kms,omitempty"`
+	// GoogleKMS is a key in Google Cloud KMS.
+	GoogleKMS KMS `toml:"google_kms,omitempty"`
 }
 
 // PKCS11 names a key in a hardware module.
 type PKCS11 struct {
-	Module  string `toml:"module"` // the path of the vendor's library
-	Token   string `toml:"token"`  // the token's label
-	Label   string `toml:"label"`  // the label of both halves of the key
+	// Module is the path of the library of a hardware module's vendor.
+	Module string `toml:"module"`
+	// Token is the token's label.
+	Token string `toml:"token"`
+	// Label is the label of both halves of the key.
+	Label string `toml:"label"`
+	// PINFile is the file that holds the PIN.
 	PINFile string `toml:"pin_file"`
 }
 

@@ -29,9 +29,13 @@ const kmsAtOnce = 8
 
 // KMS names a key in a cloud's key management service.
 type KMS struct {
-	Key             string `toml:"key"`                        // AWS's ARN, or the resource name of Google's key version
-	CredentialsFile string `toml:"credentials_file,omitempty"` // if empty, the cloud's library finds the machine's own
-	Endpoint        string `toml:"endpoint,omitempty"`         // if empty, the cloud's public one
+	// Key is the key's own ARN on AWS, where an alias is refused, or the resource name of one key version on Google Cloud.
+	Key string `toml:"key"`
+	// CredentialsFile is an AWS credentials file with a `[default]` profile, or a Google service account's key in JSON. Without it,
+	// the machine's own identity is used.
+	CredentialsFile string `toml:"credentials_file,omitempty"`
+	// Endpoint is the https URL of a private endpoint, in place of the cloud's public one.
+	Endpoint string `toml:"endpoint,omitempty"`
 }
 
 // Remote is one key in a KMS. Each method makes one request, does not retry it, and returns when its context ends.

@@ -24,10 +24,12 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // Ops is the [ops] table of every service.
 type Ops struct {
-	// Listen serves /metrics, /healthz, /readyz and /debug/pprof. Keep it off the public network.
-	Listen   string     `toml:"listen"`
+	// Listen is the address and port of /metrics, /healthz, /readyz and /debug/pprof. Keep it off the public network.
+	Listen string `toml:"listen"`
+	// LogLevel is "DEBUG", "INFO" (the default), "WARN" or "ERROR".
 	LogLevel slog.Level `toml:"log_level"`
-	TLS      TLS        `toml:"tls,omitempty"`
+	// TLS is the certificate for `listen`.
+	TLS TLS `toml:"tls,omitempty"`
 }
 
 // Validate implements configfile.Validator.

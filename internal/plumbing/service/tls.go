@@ -13,8 +13,10 @@ const reloadEvery = time.Minute
 
 // TLS is the configuration table for a listener's certificate. Without it the listener serves plain HTTP.
 type TLS struct {
-	CertFile string `toml:"cert_file"` // PEM, with any intermediates after it
-	KeyFile  string `toml:"key_file"`
+	// CertFile is the certificate in PEM, with any intermediates after it. Without it, the listener serves plain HTTP.
+	CertFile string `toml:"cert_file"`
+	// KeyFile is the certificate's private key.
+	KeyFile string `toml:"key_file"`
 }
 
 // Enabled reports whether the table was given.

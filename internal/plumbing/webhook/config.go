@@ -19,15 +19,19 @@ const (
 
 // Config is one [[webhook]] of a service's file.
 type Config struct {
-	// Name is the key under which the service stores the webhook's position.
-	Name       string `toml:"name"`
-	URL        string `toml:"url"`
+	// Name is the name under which the service stores the receiver's position. A new name starts from the oldest event that is
+	// kept.
+	Name string `toml:"name"`
+	// URL is where events are posted.
+	URL string `toml:"url"`
+	// SecretFile is the file with the signing secret: 24 bytes or more in base64, with or without the prefix `whsec_`.
 	SecretFile string `toml:"secret_file"`
-	// OldSecretFile signs each request too, while the receiver changes from that secret to the new one.
+	// OldSecretFile is a second secret that signs too, while the receiver changes from it to the new one.
 	OldSecretFile string `toml:"old_secret_file,omitempty"`
-	// MaxBodyBytes bounds a request's body, unless one event alone is larger.
+	// MaxBodyBytes is the largest body: 20000 by default, and up to 4194304. An event that is larger goes alone.
 	MaxBodyBytes int `toml:"max_body_bytes,omitempty"`
-	// Connections is the most requests at once. One subject's events are always sent in order, and with 1, all events are.
+	// Connections is the most requests at once, up to 1024. The events of one transfer or payment always come in order, and with 1,
+	// all events do. The default is 1 in the API, and 256 in a gateway.
 	Connections int `toml:"connections,omitempty"`
 
 	// A webhook that is in no file has its secrets here, and may be kept from addresses that are not public.

@@ -25,34 +25,43 @@ const IndexFile = "index.db"
 
 // Config is a replica's TOML file.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public network or deployment file
-	Listen     string `toml:"listen"`
-	// DataDir holds the indexes, unless Database is the URL of a PostgreSQL database for this replica alone.
-	DataDir  string   `toml:"data_dir,omitempty"`
-	Database string   `toml:"database,omitempty"`
-	Signers  []string `toml:"signers"` // their feeds
-	// Retention is how long the index keeps a transfer after it has ended. Zero keeps everything.
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
+	// Listen is the address and port of the API and the web app.
+	Listen string `toml:"listen"`
+	// DataDir is the folder for the index, in SQLite. Set either this or `database`.
+	DataDir string `toml:"data_dir,omitempty"`
+	// Database is the postgres:// URL of a database for this replica alone.
+	Database string `toml:"database,omitempty"`
+	// Signers are the base URLs of the signers' feeds. List all of them, each once.
+	Signers []string `toml:"signers"`
+	// Retention is how long the index keeps a transfer after it has ended. Without it, everything is kept.
 	Retention service.Duration `toml:"retention,omitempty"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 	// GatewayURLs are the replicas of a gateway that sponsors the web app's visitors, as their browsers reach them.
 	GatewayURLs web.Gateways `toml:"gateway_urls,omitempty"`
 
-	Ashgrove NodeConfig                    `toml:"ashgrove"`
-	Brindle  NodeConfig                    `toml:"brindle"`
-	Routes   configfile.Routes[NodeConfig] `toml:"route,omitempty"`
-	Limits   Limits                        `toml:"limits"`
-	Webhooks []Webhook                     `toml:"webhook,omitempty"`
-	TLS      service.TLS                   `toml:"tls,omitempty"`
-	Ops      service.Ops                   `toml:"ops"`
+	Ashgrove NodeConfig `toml:"ashgrove"`
+	Brindle  NodeConfig `toml:"brindle"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[NodeConfig] `toml:"route,omitempty"`
+	Limits Limits                        `toml:"limits"`
+	// Webhooks are the receivers of events.
+	Webhooks []Webhook `toml:"webhook,omitempty"`
+	// TLS is the certificate for `listen`.
+	TLS service.TLS `toml:"tls,omitempty"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // NodeConfig says how to reach one ledger. Use public nodes or validators, and never a signer's node.
 type NodeConfig struct {
+	// URLs are the ledger's nodes: one, or three of which one may lie or lag. Never list a signer's node.
 	URLs []string `toml:"urls"`
-	// PublicURLs are given to wallets. URLs stay private, since they may contain API keys.
+	// PublicURLs are the nodes that the web app gives to wallets. `urls` stay private, since they may contain API keys.
 	PublicURLs []string `toml:"public_urls,omitempty"`
-	// MaxHeadAge is how old the newest block may be before the replica is behind, and cannot tell.
+	// MaxHeadAge is how old the newest block may be before the replica counts as behind, and answers that it cannot tell.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
 
@@ -61,21 +70,24 @@ func (l NodeConfig) IsSet() bool { return len(l.URLs) > 0 }
 
 // Limits are each route's rate limits. They keep one client from crowding out the others, and protect the nodes.
 type Limits struct {
-	// Rate is the requests per second allowed to one IPv4 address or IPv6 /64. The burst is twice that.
+	// Rate is the requests a second allowed to one IPv4 address or IPv6 /64, on each route. A burst may be twice that.
 	Rate int `toml:"rate"`
-	// NodeRate limits the requests per second that all clients together can cause at each node.
+	// NodeRate is the requests a second that all clients together can cause at each node.
 	NodeRate int `toml:"node_rate"`
-	Streams  int `toml:"streams"` // Streams limits open streams. One client may have an eighth of them at most.
-	// ClientHeader names the header to which the operator's own proxy appends the client's address.
+	// Streams is the most open event streams. One client may have an eighth of them.
+	Streams int `toml:"streams"`
+	// ClientHeader is the header to which your own proxy appends the client's address, such as "X-Forwarded-For". Set it only
+	// behind such a proxy.
 	ClientHeader string `toml:"client_header,omitempty"`
 }
 
 // Webhook is a receiver of events.
 type Webhook struct {
 	webhook.Config
-	// Address, if set, limits the events to the transfers that this account sends or receives.
+	// Address limits the events to the transfers that this account sends or receives.
 	Address *common.Address `toml:"address,omitempty"`
-	// Routes are those whose events it gets. Without any, that is the first route, or the only one that is served.
+	// Routes are the names of the routes whose events it gets. The default is the first route, or the only one that is served. To
+	// hear how an onward transfer ends, list its second route too.
 	// SECURITY: a receiver that does not tell routes apart would void one's events by another's hashes, so it must ask for more.
 	Routes []string `toml:"routes,omitempty"`
 }

@@ -17,8 +17,10 @@ const DefaultInFlight = 120_000
 
 // Config is a coordinator's TOML file. It names no data folder, because a coordinator is stateless.
 type Config struct {
-	Deployment string   `toml:"deployment"` // path of the public network or deployment file
-	Signers    []string `toml:"signers"`    // base URLs of the signers' feeds
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
+	// Signers are the base URLs of the signers' feeds. List all of them, each once.
+	Signers []string `toml:"signers"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 
@@ -28,26 +30,32 @@ type Config struct {
 	// Patience is the failover timeout: how long signed work may go undelivered before a standby takes over.
 	Patience service.Duration `toml:"patience"`
 
-	Ashgrove LedgerConfig                   `toml:"ashgrove"`
-	Brindle  RouteConfig                    `toml:"brindle"`
-	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
-	Key      keys.Config                    `toml:"key,omitempty"` // the first route's, or the only served route's
-	Onward   OnwardConfig                   `toml:"onward"`
-	Ops      service.Ops                    `toml:"ops"`
+	Ashgrove LedgerConfig `toml:"ashgrove"`
+	Brindle  RouteConfig  `toml:"brindle"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	// Key is the key that pays for deliveries on the first route, or on the only route that is served.
+	Key    keys.Config  `toml:"key,omitempty"`
+	Onward OnwardConfig `toml:"onward"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // OnwardConfig says how to carry on the onward transfers of all the routes that are served.
 type OnwardConfig struct {
-	// MaxVaultFeeGwei is the most that it pays a second route's Vault for one transfer, whose sender has paid only the first route's fee.
+	// MaxVaultFeeGwei is the most that the coordinator pays the second route's Vault for one onward transfer, whose sender has paid
+	// only the first route's fee.
 	MaxVaultFeeGwei uint64 `toml:"max_vault_fee_gwei"`
-	// Key pays for that, and for gas. It is no route's key, so that its transactions hold up no delivery.
+	// Key is the key that pays for onward transfers. Without it, this coordinator leaves them to others. It must be no route's key,
+	// so that its transactions hold up no delivery.
 	Key keys.Config `toml:"key,omitempty"`
 }
 
 // RouteConfig is a route's destination, and the key that delivers in both of its directions.
 type RouteConfig struct {
 	LedgerConfig
-	Key keys.Config `toml:"key,omitempty"` // pays for gas, and has no other power
+	// Key is the route's own key, in place of `[key]`. It pays for gas on both of the route's ledgers, and has no other power.
+	Key keys.Config `toml:"key,omitempty"`
 }
 
 // OwnKey is for daemon.RouteKeys.
@@ -58,15 +66,18 @@ func (r RouteConfig) IsSet() bool { return len(r.URLs) > 0 }
 
 // LedgerConfig says how to reach a ledger, and what one delivery to it may cost.
 type LedgerConfig struct {
-	// URLs are nodes of the same ledger. One that is current is enough, and three outvote a liar.
-	URLs       []string `toml:"urls"`
-	MaxTxGas   uint64   `toml:"max_tx_gas"`
-	MaxTxBytes uint64   `toml:"max_tx_bytes"`
-	// GasPerEntry is what one mint, or the payout to one recipient, is expected to cost at most. If it turns out to cost more, the coordinator learns that.
+	// URLs are the ledger's nodes. One that is current is enough, and three outvote a liar. Never list a signer's node.
+	URLs []string `toml:"urls"`
+	// MaxTxGas is the most gas that one transaction may use.
+	MaxTxGas uint64 `toml:"max_tx_gas"`
+	// MaxTxBytes is the largest transaction that the nodes accept.
+	MaxTxBytes uint64 `toml:"max_tx_bytes"`
+	// GasPerEntry is the gas that one mint, or the payout to one recipient, is expected to cost. The coordinator learns a higher
+	// cost by itself.
 	GasPerEntry uint64 `toml:"gas_per_entry"`
-	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane. Zero means DefaultInFlight.
+	// MaxEntriesInFlight is the most transfers of one lane in pending deliveries, so that its backlog cannot swamp a block.
 	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight,omitempty"`
-	// MaxFeeGwei bounds the gas price, however often a delivery's fee is bumped.
+	// MaxFeeGwei is the highest gas price, however often a delivery's fee is raised.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
 }
 

@@ -16,18 +16,23 @@ import (
 
 // Config is a filler's TOML file. It names no data folder, because the ledgers have all that a filler needs.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public network or deployment file
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
 
-	Ashgrove Nodes                          `toml:"ashgrove"`
-	Brindle  RouteConfig                    `toml:"brindle"`
-	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
-	Key      keys.Config                    `toml:"key"` // holds the tokens, and pays for gas, on every destination
-	Ops      service.Ops                    `toml:"ops"`
+	Ashgrove Nodes       `toml:"ashgrove"`
+	Brindle  RouteConfig `toml:"brindle"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	// Key is the key that holds the tokens, and pays for gas, on every destination.
+	Key keys.Config `toml:"key"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // Nodes says how to read one ledger.
 type Nodes struct {
-	URLs []string `toml:"urls"` // three outvote a liar
+	// URLs are the ledger's nodes. Three outvote a liar.
+	URLs []string `toml:"urls"`
 	// MaxHeadAge is how old the newest block may be before the filler stops.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
@@ -35,26 +40,32 @@ type Nodes struct {
 // RouteConfig has a destination's nodes, what a transaction there may cost, and the route's policy.
 type RouteConfig struct {
 	Nodes
+	// MaxFeeGwei is the highest gas price that a fill pays.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
-	MaxTxGas   uint64 `toml:"max_tx_gas"`
+	// MaxTxGas is the most gas that one transaction may use.
+	MaxTxGas uint64 `toml:"max_tx_gas"`
 	Policy
 }
 
 // Policy says which lots are worth their risk.
 type Policy struct {
-	// Confirmations ascend by amount. A lot whose sum is above the last is never filled. Without any, DefaultTiers apply.
+	// Confirmations is how many blocks a lot (the fast deposits that are filled together) must wait, by its sum in ascending order.
+	// The deposit's own block is the first. A lot above the last sum is never filled.
 	Confirmations []Tier `toml:"confirmations,omitempty"`
-	// MaxAtRisk limits what has been paid and not repaid, and MaxPerSender the part of that for one depositor.
-	MaxAtRisk    protocol.Amount `toml:"max_at_risk"`
+	// MaxAtRisk is the most dollars that the filler has paid out and not been repaid.
+	MaxAtRisk protocol.Amount `toml:"max_at_risk"`
+	// MaxPerSender is the part of `max_at_risk` that one depositor may take. Raise it to serve a company's batches.
 	MaxPerSender protocol.Amount `toml:"max_per_sender"`
-	// LossWindow is how long a fill that is never repaid counts toward those limits.
+	// LossWindow is how long a fill that is never repaid counts toward those two limits. It is at least 28 hours.
 	LossWindow service.Duration `toml:"loss_window"`
-	// MinFeeBps is what a lot's fee must leave after its gas, which is valued at CoinPrice dollars for one native coin.
-	MinFeeBps uint16          `toml:"min_fee_bps"`
+	// MinFeeBps is what a lot's fee must leave after its gas, in hundredths of a percent.
+	MinFeeBps uint16 `toml:"min_fee_bps"`
+	// CoinPrice is the dollars that one of the destination's native coins is worth, for valuing gas. Too high a price only passes
+	// over small deposits.
 	CoinPrice protocol.Amount `toml:"coin_price"`
 	// MinLifetime is how long a deposit must have left before it expires.
 	MinLifetime service.Duration `toml:"min_lifetime"`
-	// MaxStall is how long a final deposit may wait for its mint before its lane counts as stalled.
+	// MaxStall is how long a final deposit may wait for its mint before the filler stops filling its lane.
 	MaxStall service.Duration `toml:"max_stall"`
 }
 

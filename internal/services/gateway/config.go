@@ -29,20 +29,24 @@ const DatabaseFile = "gateway.db"
 
 // Config is a replica's TOML file. Replicas of one gateway differ only in their addresses and nodes.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public network or deployment file
-	Listen     string `toml:"listen"`
-	// DataDir holds the payments, unless Database is the URL of a PostgreSQL database that all replicas share.
-	DataDir  string   `toml:"data_dir,omitempty"`
-	Database string   `toml:"database,omitempty"`
-	Signers  []string `toml:"signers"` // their feeds
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
+	// Listen is the address and port of the gateway's API. Add `[tls]` or a proxy before you open it to a network.
+	Listen string `toml:"listen"`
+	// DataDir is the folder for the payments of a single replica, in SQLite. Set either this or `database`.
+	DataDir string `toml:"data_dir,omitempty"`
+	// Database is the postgres:// URL of a database that all replicas share. It may list several hosts.
+	Database string `toml:"database,omitempty"`
+	// Signers are the base URLs of the signers' feeds. List all of them, each once.
+	Signers []string `toml:"signers"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 
-	// Float, Key and SponsorKey are as in a RouteConfig. They are the first route's, or those of the only route that is served.
+	// Float is the backed tokens to keep on the first route's destination for instant payments. Without it they are refused.
 	Float protocol.Amount `toml:"float,omitempty"`
-	// MaxQueue is how long the gateway may need to send what is queued. Beyond that it answers 429.
+	// MaxQueue is the longest that the gateway may need to send what is queued. Beyond that it answers 429.
 	MaxQueue service.Duration `toml:"max_queue"`
-	// SendRate is the payments a second that the ledgers are taken to carry from one queue.
+	// SendRate is the payments a second that the ledgers are assumed to take from one queue.
 	SendRate int `toml:"send_rate"`
 	// Retention is how long a payment is kept after it has ended. Its idempotency key is kept for ever.
 	Retention service.Duration `toml:"retention"`
@@ -53,21 +57,29 @@ type Config struct {
 	// StatementRetention is how long the sums, the gas and the balances of statements are kept.
 	StatementRetention service.Duration `toml:"statement_retention"`
 
-	Ashgrove   client.NodeConfig              `toml:"ashgrove"`
-	Brindle    RouteConfig                    `toml:"brindle,omitempty"`
-	Routes     configfile.Routes[RouteConfig] `toml:"route,omitempty"`
-	Key        keys.Config                    `toml:"key,omitempty"`
-	SponsorKey keys.Config                    `toml:"sponsor_key,omitempty"`
-	APIKeys    []intake.APIKey                `toml:"api_key"`
-	Screening  Screening                      `toml:"screening,omitempty"`
-	Webhooks   []notify.Config                `toml:"webhook,omitempty"`
-	TLS        service.TLS                    `toml:"tls,omitempty"`
-	Ops        service.Ops                    `toml:"ops"`
+	Ashgrove client.NodeConfig `toml:"ashgrove"`
+	Brindle  RouteConfig       `toml:"brindle,omitempty"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	// Key is the treasury's key on the first route, or on the only route that is served.
+	Key keys.Config `toml:"key,omitempty"`
+	// SponsorKey is the key that pays the gas of customers' orders on that route, in place of the treasury's.
+	SponsorKey keys.Config     `toml:"sponsor_key,omitempty"`
+	APIKeys    []intake.APIKey `toml:"api_key"`
+	Screening  Screening       `toml:"screening,omitempty"`
+	// Webhooks are the receivers of events.
+	Webhooks []notify.Config `toml:"webhook,omitempty"`
+	// TLS is the certificate for `listen`.
+	TLS service.TLS `toml:"tls,omitempty"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // Screening is the company's hook, which is asked about every payment before it is sent.
 type Screening struct {
-	URL        string `toml:"url"`
+	// URL is your own hook, which is asked about every payment before that is sent.
+	URL string `toml:"url"`
+	// SecretFile is the file with the secret that signs those requests. Make one with `openssl rand -base64 32`.
 	SecretFile string `toml:"secret_file"`
 }
 

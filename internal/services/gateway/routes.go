@@ -20,11 +20,13 @@ import (
 // RouteConfig is a table [route.NAME], or [brindle].
 type RouteConfig struct {
 	client.NodeConfig
-	// Float is the backed tokens to keep on the destination for instant payments. Without it they are refused.
-	Float      protocol.Amount `toml:"float,omitempty"`
-	Key        keys.Config     `toml:"key,omitempty"`         // the treasury's
-	SponsorKey keys.Config     `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
-	// Fees takes the place of the file's [fees].
+	// Float is the route's own `float`.
+	Float protocol.Amount `toml:"float,omitempty"`
+	// Key is the route's own treasury, in place of `[key]`.
+	Key keys.Config `toml:"key,omitempty"`
+	// SponsorKey is the route's own `[sponsor_key]`.
+	SponsorKey keys.Config `toml:"sponsor_key,omitempty"`
+	// Fees is the route's own schedule, in place of `[fees]`.
 	Fees *payments.FeeSchedule `toml:"fees,omitempty"`
 }
 

@@ -17,25 +17,33 @@ import (
 
 // Config is a monitor's TOML file.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public network or deployment file
-	DataDir    string `toml:"data_dir"`   // holds evidence, and progress that the monitor can rebuild
-	Webhook    string `toml:"webhook,omitempty"`
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
+	// DataDir is the folder for evidence, and for progress that the monitor can rebuild.
+	DataDir string `toml:"data_dir"`
+	// Webhook is an http or https URL to which alerts are posted.
+	Webhook string `toml:"webhook,omitempty"`
 
-	// Lookback is how far a monitor with no bookmark goes back.
+	// Lookback is how far back the monitor reads when it starts with an empty disk.
 	Lookback service.Duration `toml:"lookback"`
-	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero stands for a part of its daily cap.
+	// MaxUnverified is how many dollars may be delivered beyond what the source's node shows, before the monitor pauses. Without
+	// it, the monitor pauses once deliveries have been over 4% of the daily cap ahead for the source's `max_head_age`.
 	MaxUnverified protocol.Amount `toml:"max_unverified"`
 
-	Ashgrove LedgerConfig                   `toml:"ashgrove"`
-	Brindle  RouteConfig                    `toml:"brindle"`
-	Routes   configfile.Routes[RouteConfig] `toml:"route,omitempty"`
-	Key      keys.Config                    `toml:"key,omitempty"` // can pause, and do nothing else
-	Ops      service.Ops                    `toml:"ops"`
+	Ashgrove LedgerConfig `toml:"ashgrove"`
+	Brindle  RouteConfig  `toml:"brindle"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[RouteConfig] `toml:"route,omitempty"`
+	// Key is the key that can pause the bridge, and do nothing else. It needs gas on both ledgers.
+	Key keys.Config `toml:"key,omitempty"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // RouteConfig describes a route's destination, and names the key that pauses both of the route's ends.
 type RouteConfig struct {
 	LedgerConfig
+	// Key is the route's own key, in place of `[key]`.
 	Key keys.Config `toml:"key,omitempty"`
 }
 
@@ -47,21 +55,22 @@ func (r RouteConfig) OwnKey() keys.Config { return r.Key }
 
 // LedgerConfig describes one ledger: the operator's own nodes, the ledger's timing, and the fee for a pause.
 type LedgerConfig struct {
-	URLs []string `toml:"urls"` // one, or three or more, of which more than half must agree
-	// MaxHeadAge is how old the node's newest block may be before the blind alert fires.
+	// URLs are your own nodes of the ledger: one, or three or more, of which more than half must agree.
+	URLs []string `toml:"urls"`
+	// MaxHeadAge is how old the node's newest block may be before the alert `blind` fires.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 	// Skew is how far the ledger's timestamps may be ahead of this machine's clock. It delays a pause by as much.
 	Skew service.Duration `toml:"skew"`
-	// MinBlockTime is the least difference between the timestamps of consecutive blocks. A more exact value lets the monitor
-	// prove more early deliveries. Once it has seen blocks come faster, it takes it for a second, or for zero.
+	// MinBlockTime is the least difference between the timestamps of consecutive blocks, or "0s" if blocks can share one. An exact
+	// value lets the monitor prove more deliveries early. If blocks come faster, the monitor uses one second or zero instead.
 	MinBlockTime service.Duration `toml:"min_block_time"`
-	// MaxBackdating, unless zero, is how much older than the true time the ledger's timestamps may be. A sequencer
-	// that catches up after a stall backdates its blocks. Without a bound, a past delivery's timestamp proves nothing.
+	// MaxBackdating is how much older than the true time a block's timestamp can be, as when a sequencer catches up after a stall.
+	// Without it, a past delivery's timestamp proves nothing.
 	MaxBackdating service.Duration `toml:"max_backdating"`
-	// MinFinalityTime, for a ledger that is final by a tag, is the least time from a block's publication until it has the tag.
-	// With it, a delivery of a newer entry is proof of theft, and so is a forgery that a head of up to this age lacks.
+	// MinFinalityTime is the least time from a block's publication until it has the finality tag, on a ledger that is final by a
+	// tag. With it, the delivery of a newer transfer is proof of theft.
 	MinFinalityTime service.Duration `toml:"min_finality_time"`
-	// PauseTipGwei is the first priority fee offered. Only the key's balance and the node limit the fee bumps.
+	// PauseTipGwei is the first priority fee that a pause offers. Only the key's balance and the node limit how far it is raised.
 	PauseTipGwei uint64 `toml:"pause_tip_gwei"`
 }
 

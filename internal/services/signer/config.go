@@ -12,23 +12,31 @@ import (
 
 // Config is a signer's TOML file. It sets no confirmation depths, because those are read from the contracts.
 type Config struct {
-	Deployment string      `toml:"deployment"` // path of the public network or deployment file
-	DataDir    string      `toml:"data_dir"`
-	Listen     string      `toml:"listen"` // the public feed of signatures
-	TLS        service.TLS `toml:"tls,omitempty"`
+	// Deployment is the path of the public network file, or of one route's deployment file.
+	Deployment string `toml:"deployment"`
+	// DataDir is the folder for the record of what the signer has signed.
+	DataDir string `toml:"data_dir"`
+	// Listen is the address and port of the public feed of signatures.
+	Listen string `toml:"listen"`
+	// TLS is the certificate for `listen`.
+	TLS service.TLS `toml:"tls,omitempty"`
 
-	Ashgrove NodeConfig                    `toml:"ashgrove"`
-	Brindle  NodeConfig                    `toml:"brindle"`
-	Routes   configfile.Routes[NodeConfig] `toml:"route,omitempty"`
-	Key      keys.Config                   `toml:"key"`
-	Ops      service.Ops                   `toml:"ops"`
+	Ashgrove NodeConfig `toml:"ashgrove"`
+	Brindle  NodeConfig `toml:"brindle"`
+	// Routes is one table for each other route that is served, with the same keys and defaults as `[brindle]`.
+	Routes configfile.Routes[NodeConfig] `toml:"route,omitempty"`
+	// Key is the key that signs checkpoints. It needs no gas.
+	Key keys.Config `toml:"key"`
+	// Ops serves metrics and health checks.
+	Ops service.Ops `toml:"ops"`
 }
 
 // NodeConfig names the operator's own node of one ledger. There is deliberately no failover: an attacker could force a
 // signer onto someone else's node by attacking its own.
 type NodeConfig struct {
-	URLs []string `toml:"urls"` // exactly one
-	// MaxHeadAge is how old the node's newest block may be before the signer abstains.
+	// URLs is exactly one URL, that of your own node. An http node is polled twice a second, so prefer ws.
+	URLs []string `toml:"urls"`
+	// MaxHeadAge is how old the node's newest block may be before the signer stops signing.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
 

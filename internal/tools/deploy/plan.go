@@ -34,64 +34,95 @@ const (
 
 // Plan is the TOML file that `trestle deploy` carries out.
 type Plan struct {
-	// Predecessor is the deployment file of the bridge that the new one is to replace, or empty. A successor shares its
-	// predecessor's roles, timelock and tokens, and its settings too unless that is of version 1. Its plan leaves those out.
+	// Predecessor is the deployment file of the bridge that the new contracts replace. A successor inherits its roles, timelock,
+	// tokens and settings, so its plan leaves those out.
 	Predecessor string `toml:"predecessor"`
 
-	Signers   []Address        `toml:"signers"`
-	Threshold int              `toml:"threshold"`
-	Monitors  []Address        `toml:"monitors"`
-	Timelock  service.Duration `toml:"timelock"`
-	// Coordinators are listed in the Slot of a ledger that takes one delivery a block.
+	// Signers are the signers' addresses.
+	Signers []Address `toml:"signers"`
+	// Threshold is how many of them must sign.
+	Threshold int `toml:"threshold"`
+	// Monitors are the addresses that may pause the bridge.
+	Monitors []Address `toml:"monitors"`
+	// Timelock is how long a privileged change waits.
+	Timelock service.Duration `toml:"timelock"`
+	// Coordinators are up to 8 addresses that get their own share of the blocks of a ledger with `one_delivery_per_block`. The
+	// admin can list them later.
 	Coordinators []Address `toml:"coordinators"`
-	// Dollar is Ashgrove's token. Brindle's is either IssuerToken, a FiatToken that exists already, or is created with
-	// TokenName and TokenSymbol.
-	Dollar      Address `toml:"dollar"`
+	// Dollar is the address of the dollar token on the home ledger.
+	Dollar Address `toml:"dollar"`
+	// IssuerToken is an existing FiatToken on the destination, which the bridge mints in place of its own token. Leave out
+	// `token_name` and `token_symbol` with it.
 	IssuerToken Address `toml:"issuer_token"`
-	TokenName   string  `toml:"token_name"`
-	TokenSymbol string  `toml:"token_symbol"`
-	// DollarHolder is an account with whose dollars a transfer is simulated. It is needed only if none has moved lately.
+	// TokenName is the name of the token that is created on the destination.
+	TokenName string `toml:"token_name"`
+	// TokenSymbol is that token's symbol.
+	TokenSymbol string `toml:"token_symbol"`
+	// DollarHolder is an account with at least 2 dollars, with whose balance a transfer is simulated. It is needed only if no
+	// dollars have moved lately.
 	DollarHolder Address `toml:"dollar_holder"`
 	// Rehearsal allows a short timelock and an admin that is a single key, for test networks.
 	Rehearsal bool `toml:"rehearsal"`
 
+	// LaneAmounts are the largest transfer of each lane, on both ledgers. The limit is 1,099,511 dollars.
 	LaneAmounts []protocol.Amount `toml:"lane_amounts"`
-	PayoutGas   uint32            `toml:"payout_gas"`
+	// PayoutGas is the gas that the Escrow gives the dollar token for each payout. A payout that needs more becomes a debt. Under
+	// Amsterdam, keep it over 190,000.
+	PayoutGas uint32 `toml:"payout_gas"`
 
-	Ashgrove LedgerPlan  `toml:"ashgrove"`
-	Brindle  LedgerPlan  `toml:"brindle"`
-	Key      keys.Config `toml:"key"`
+	Ashgrove LedgerPlan `toml:"ashgrove"`
+	Brindle  LedgerPlan `toml:"brindle"`
+	// Key is the deployer's key, which pays for gas.
+	Key keys.Config `toml:"key"`
 
 	predecessor protocol.Deployment // zero for a new bridge
 }
 
 // LedgerPlan is the part of a Plan for one ledger.
 type LedgerPlan struct {
-	URLs       []string `toml:"urls"`
-	ChainID    uint64   `toml:"chain_id"`
-	MaxFeeGwei uint64   `toml:"max_fee_gwei"`
-	Admin      Address  `toml:"admin"`
-	Guardian   Address  `toml:"guardian"`
+	// URLs are the ledger's nodes.
+	URLs []string `toml:"urls"`
+	// ChainID is the ledger's chain ID.
+	ChainID uint64 `toml:"chain_id"`
+	// MaxFeeGwei is the highest gas price that the deployer pays.
+	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
+	// Admin is the account that governs the bridge, normally a multisig.
+	Admin Address `toml:"admin"`
+	// Guardian is the account that can pause, and cancel scheduled changes.
+	Guardian Address `toml:"guardian"`
 
-	// Name and Explorer go into the deployment file, for customers. A successor inherits them.
-	Name     string `toml:"name"`
+	// Name is the ledger's name, as customers read it. A successor inherits it.
+	Name string `toml:"name"`
+	// Explorer is the base URL of a block explorer, to which the web app links. A successor inherits it.
 	Explorer string `toml:"explorer"`
 
-	// These settings govern what leaves the ledger. DeepestReorg has no default, because the bridge's safety rests on
-	// it, and FeesGwei has none, because a fee that was forgotten takes a timelock to add.
-	DeepestReorg  *uint32              `toml:"deepest_reorg"`
-	Confirmations []uint32             `toml:"confirmations"`
-	FinalityTag   protocol.FinalityTag `toml:"finality_tag"`
-	Minimum       protocol.Amount      `toml:"minimum"`
-	FeesGwei      []uint64             `toml:"fees_gwei"`
-	FeeRecipient  Address              `toml:"fee_recipient"`
+	// DeepestReorg is the deepest reorg, in blocks, that you assume of this ledger. It has no default, because the bridge's safety
+	// rests on it.
+	DeepestReorg *uint32 `toml:"deepest_reorg"`
+	// Confirmations are the blocks that a transfer from this ledger waits, by lane.
+	Confirmations []uint32 `toml:"confirmations"`
+	// FinalityTag makes transfers from this ledger wait for the "safe" or the "finalized" block.
+	FinalityTag protocol.FinalityTag `toml:"finality_tag"`
+	// Minimum is the smallest transfer from this ledger.
+	Minimum protocol.Amount `toml:"minimum"`
+	// FeesGwei are the fees for a transfer from this ledger, by lane, in its native coin. They have no default, because a forgotten
+	// fee takes a timelock to add. [0, 0, 0] charges nothing.
+	FeesGwei []uint64 `toml:"fees_gwei"`
+	// FeeRecipient is the account that gets those fees.
+	FeeRecipient Address `toml:"fee_recipient"`
 
-	// These settings govern what arrives on it.
-	DailyCap            protocol.Amount  `toml:"daily_cap"`
-	BurstCap            protocol.Amount  `toml:"burst_cap"`
-	BurstRefill         service.Duration `toml:"burst_refill"`
-	CheckpointSize      uint32           `toml:"checkpoint_size"`        // zero for the default, or less if that does not fit
-	OneDeliveryPerBlock *bool            `toml:"one_delivery_per_block"` // nil for the default, which in a move is the predecessor's
+	// DailyCap is the most dollars that may arrive on this ledger in any 24 hours.
+	DailyCap protocol.Amount `toml:"daily_cap"`
+	// BurstCap is the most that may arrive at once.
+	BurstCap protocol.Amount `toml:"burst_cap"`
+	// BurstRefill is how long a spent `burst_cap` takes to come back.
+	BurstRefill service.Duration `toml:"burst_refill"`
+	// CheckpointSize is the most transfers of a lane that one delivery to this ledger must take. The default is 256, halved until
+	// it fits a transaction.
+	CheckpointSize uint32 `toml:"checkpoint_size"`
+	// OneDeliveryPerBlock refuses a second delivery in a block, for a ledger that requires it. Turn it off where blocks take over 5
+	// s. By default it is on for the destination alone, and a successor inherits it.
+	OneDeliveryPerBlock *bool `toml:"one_delivery_per_block"`
 }
 
 // Address is an address that has passed its checksum.

@@ -1,4 +1,4 @@
-// For how long, and of which lanes, a reader may take a forgery for lag (docs/stages.md, docs/limits.md).
+// For how long, and of which lanes, a reader may take a forgery for lag (docs/reference/stages.md, docs/limits.md).
 import { LEDGERS } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { isPrefix } from './branches.mjs'

@@ -93,7 +93,7 @@ export function explainer(h) {
   }
   const lackedMinBlock = (question) => heightsIn(question.minBlock).some(([ledger, height]) => mayLack(question, ledger, height))
   const cannotTellOfTransfers = ({ silent, about }) => silent && ['status', 'list', 'delivery', 'statement'].includes(about)
-  // A source's nodes that lag behind a delivery look like a theft. The audit waits for them, and other readers cannot tell (docs/audit.md, docs/stages.md).
+  // A source's nodes that lag behind a delivery look like a theft. The audit waits for them, and other readers cannot tell (docs/audit.md, docs/reference/stages.md).
   const awaitsItsSource = (question) =>
     (question.about === 'audit' || cannotTellOfTransfers(question)) &&
     LEDGERS.some((source) => {

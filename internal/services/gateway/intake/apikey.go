@@ -33,16 +33,22 @@ var Scopes = []Scope{Pay, Sponsor, Read, Cancel, Screen}
 
 // APIKey is an [[api_key]] table. A limit that is nil does not apply.
 type APIKey struct {
-	// Name is what spending is counted under. Two keys may share one, so that a secret can be replaced without an outage.
-	Name   string  `toml:"name"`
-	SHA256 string  `toml:"sha256"` // of the secret, in hex
+	// Name is the name under which the key's spending is counted. Two keys may share one, so that a secret can be replaced without
+	// an outage.
+	Name string `toml:"name"`
+	// SHA256 is the hash of the secret, in hex. `trestle gateway api-key` makes both.
+	SHA256 string `toml:"sha256"`
+	// Scopes are what the key may do: "pay" from the treasury, "sponsor" customers' orders, "read", "cancel", "screen", and manage
+	// accounts as the "owner".
 	Scopes []Scope `toml:"scopes"`
-	// Account is the only one whose payments the key can make or see. Keys that have none are the company's own.
+	// Account is the only account whose payments the key can make or see. A key without one is the company's own.
 	Account string `toml:"account,omitempty"`
 
-	MaxAmount   *protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
-	DailyAmount *protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC
-	// DailySponsoredGas counts each customer's order at the most gas that its kind can use.
+	// MaxAmount is the largest payment from the treasury.
+	MaxAmount *protocol.Amount `toml:"max_amount,omitempty"`
+	// DailyAmount is the most that the key pays from the treasury in a day of UTC.
+	DailyAmount *protocol.Amount `toml:"daily_amount,omitempty"`
+	// DailySponsoredGas is the most gas that the key sponsors in a day. Each order counts at the most that its kind can use.
 	DailySponsoredGas *uint64 `toml:"daily_sponsored_gas,omitempty"`
 }
 

@@ -31,10 +31,13 @@ const takesNoOrders = "the gateway takes no orders now; repeat the same request"
 // PublicOrders is the [public_orders] table. With it the gateway pays for the signed orders of anyone, such as the web app's
 // visitors, who have no API key.
 type PublicOrders struct {
-	// Origins are the sites whose pages may send orders. A program can claim any origin, so only DailyOrders bounds the cost.
-	Origins     []string             `toml:"origins"`
-	Directions  []protocol.Direction `toml:"directions"`
-	DailyOrders uint32               `toml:"daily_orders"` // from all senders together, in a day of UTC
+	// Origins are the sites whose pages may send orders without an API key. Each may have one `*`. A program can claim any origin,
+	// so only `daily_orders` bounds the cost.
+	Origins []string `toml:"origins"`
+	// Directions are those that are sponsored: "deposits", "payouts" or both.
+	Directions []protocol.Direction `toml:"directions"`
+	// DailyOrders is the most orders from all senders together, in a day of UTC.
+	DailyOrders uint32 `toml:"daily_orders"`
 }
 
 var originPattern = regexp.MustCompile(`^https?://[^/?#@\s]+$`)

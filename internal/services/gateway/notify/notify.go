@@ -26,7 +26,7 @@ const measureEvery, reportEvery = time.Second, time.Minute
 // Config is one [[webhook]] of a gateway's file.
 type Config struct {
 	webhook.Config
-	// Account is the only one whose events it gets. Without one, it gets those of the API keys that have none.
+	// Account is the only account whose events it gets. Without one, it gets those of the API keys that have no account.
 	Account string `toml:"account,omitempty"`
 
 	hasAllAccounts bool
