@@ -33,12 +33,12 @@ type End struct {
 	Reader    common.Address `toml:"reader,omitzero"    json:"reader,omitzero"`
 	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
 	// Modules are the code to which Bridge passes calls, in the order of its Parts. Rows, Fills (on Brindle) and the Forwarder
-	// (on Ashgrove) are the records that they need, which outlive every move. The ends of commit 47ddc915 and before have none.
+	// (on Ashgrove) are the records that they need, which outlive every move. The ends of release 0.3.0 and before have none.
 	Modules   []common.Address `toml:"modules,omitempty" json:"modules,omitempty"`
 	Rows      common.Address   `toml:"rows,omitzero"      json:"rows,omitzero"`
 	Fills     common.Address   `toml:"fills,omitzero"     json:"fills,omitzero"`
 	Forwarder common.Address   `toml:"forwarder,omitzero" json:"forwarder,omitzero"`
-	// Governance, References and Slot are named only so that nothing is sent to them. A file of commit 530cbd75 lacks them.
+	// Governance, References and Slot are named only so that nothing is sent to them. A file of release 0.2.0 lacks them.
 	Governance common.Address `toml:"governance,omitzero" json:"governance,omitzero"`
 	References common.Address `toml:"references,omitzero" json:"references,omitzero"`
 	Slot       common.Address `toml:"slot,omitzero"       json:"slot,omitzero"` // the newest, even if a move has put it out of use
@@ -127,22 +127,6 @@ func (d Deployment) TokenName(side Side) string {
 
 // Identity tells one bridge from another, for deciding whether stored data belongs to it. A move does not change it.
 func (d Deployment) Identity() common.Hash { return d.Leg(Deposits).Origin()[0].Hash }
-
-// IsVersion1 reports whether the file is that of a bridge of version 1, which can only be taken over.
-func (d Deployment) IsVersion1() bool {
-	return d.Ashgrove.Inbox == common.Address{} && d.Brindle.Inbox == common.Address{}
-}
-
-// TakenOver returns the bridge of version 1 that this one took over, if any.
-func (d Deployment) TakenOver() (old Deployment, found bool) {
-	before := func(e End) End {
-		return End{ChainID: e.ChainID, Bridge: e.Version1, Token: e.Token, DeployedAt: e.Version1At, MakesEmptyBlocks: e.MakesEmptyBlocks, Labels: e.Labels}
-	}
-	return Deployment{before(d.Ashgrove), before(d.Brindle)}, d.Ashgrove.Version1 != common.Address{}
-}
-
-// ErrVersion1 is what Validate says of a whole deployment file of version 1. The commands of a takeover accept that.
-var ErrVersion1 = errors.New("it describes a bridge of version 1, which this program can take over but not use: see docs/runbooks/takeover.md")
 
 // Validate reports the first thing that a deployment file lacks.
 func (d Deployment) Validate() error {

@@ -124,6 +124,9 @@ func IsTooLarge(err error) bool {
 	return mentions(err, "too large", "too big", "read limit exceeded", "response size")
 }
 
+// ErrNoLog means that a node's logs lack something that the contracts' state shows.
+var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
+
 // IsPruned reports that a node says it no longer has the history that was asked for.
 func IsPruned(err error) bool {
 	const historyExpired = 4444 // EIP-4444

@@ -17,9 +17,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// ErrNoLog means that a node's logs lack something that the contracts' state shows.
-var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
-
 const (
 	// A Queued log has six words, and then records: an entry and its reference.
 	recordsOffset, recordLength = 6 * common.HashLength, 84
@@ -169,7 +166,7 @@ func (b *Batches) Read(ctx context.Context, heir bridge.Bridge, at common.Hash, 
 			err = b.readAnnounced(ctx, heir.RPC, sender, logs)
 		}
 		// Providers word their limits in too many ways to tell them from other errors.
-		if err != nil && !errors.Is(err, ErrNoLog) && span > 1 && ctx.Err() == nil {
+		if err != nil && !errors.Is(err, ethrpc.ErrNoLog) && span > 1 && ctx.Err() == nil {
 			span, err = max(span/4, 1), nil
 		}
 	}
@@ -182,7 +179,7 @@ func (b *Batches) Read(ctx context.Context, heir bridge.Bridge, at common.Hash, 
 // readAnnounced reads the batches of some BatchSent logs, from the last back.
 func (b *Batches) readAnnounced(ctx context.Context, node ethrpc.Client, sender common.Address, logs []types.Log) error {
 	if len(logs) == 0 {
-		return ErrNoLog
+		return ethrpc.ErrNoLog
 	}
 	var groups [][]types.Log // of whole blocks, so that none is read twice
 	for end, i := len(logs), len(logs)-1; i >= 0; i-- {
@@ -199,7 +196,7 @@ func (b *Batches) readAnnounced(ctx context.Context, node ethrpc.Client, sender 
 		}
 		for _, batch := range slices.Concat(found...) {
 			if !b.add(batch) {
-				return ErrNoLog
+				return ethrpc.ErrNoLog
 			}
 		}
 	}

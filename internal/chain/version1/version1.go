@@ -1,4 +1,4 @@
-// Package version1 holds all that this program knows of the contracts of version 1 (commit 9d57691), which a bridge can take over.
+// Package version1 holds all that this program knows of the contracts of version 1 (release 0.1.0), which a bridge can take over.
 // Where a call has not changed since, it uses this version's bindings.
 //
 // An "heir" is one ledger of the bridge that takes over. Its deployment file names the old end.

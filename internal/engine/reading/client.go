@@ -12,7 +12,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/plumbing/feed"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -59,7 +58,7 @@ type Ledger struct {
 	MaxFeeGwei                 uint64
 	MaxHeadAge                 time.Duration
 	CacheDir                   string
-	oldBatches, hearsayBatches Memo[common.Address, version1.Batches]
+	oldBatches, hearsayBatches batchesByOwner
 	expired                    atomic.Pointer[expiredUpTo]
 	signedBurns                recentMemos[common.Hash, logged] // by block
 	LastStatus                 atomic.Pointer[bridge.Status]    // only for its permanent contracts

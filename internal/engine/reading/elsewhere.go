@@ -83,7 +83,7 @@ func (c *Reader) lookAt(ctx context.Context, route string, like *View) (*View, e
 // contract, so a route that has moved since the file was written is no obstacle.
 func (v *View) paidAmong(ctx context.Context, texts []Claim) (paid []Claim, _ error) {
 	record := v.References
-	if record == (common.Address{}) { // The file is of commit 530cbd75.
+	if record == (common.Address{}) { // The file is of release 0.2.0.
 		words, err := v.Words(ctx, bridge.Word(v.Bridge.Bridge, bridge.Endpoint.PackReferences()))
 		if err != nil {
 			return nil, err

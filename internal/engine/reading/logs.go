@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/chain/version1"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 )
 
 // ErrNoLog means that the nodes do not show a log which the contracts' state proves.
-var ErrNoLog = version1.ErrNoLog
+var ErrNoLog = ethrpc.ErrNoLog
 
 // AddressTopic returns an address as an event indexes it.
 func AddressTopic(address common.Address) common.Hash { return common.BytesToHash(address[:]) }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/engine/reading"
 )
 
@@ -14,7 +13,7 @@ import (
 // An order whose reference was used before the nodes' oldest logs or transactions counts as unpaid, as it does for MadeBy.
 func (c *Client) MayPay(ctx context.Context, a Authorization, finalTime uint64) (bool, error) {
 	found, err := c.LookUp(ctx, a.Direction, a.From, ReferenceOf(a.Order))
-	if errors.Is(err, reading.ErrRefused) || errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err) {
+	if errors.Is(err, reading.ErrRefused) || errors.Is(err, ethrpc.ErrNoLog) || ethrpc.IsPruned(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err

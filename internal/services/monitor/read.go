@@ -15,7 +15,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/services/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -87,16 +86,7 @@ func (r reader) books(ctx context.Context, at ethrpc.Header) (*bridge.Books, err
 	if err != nil || !state.Waiting {
 		return state.Books, err
 	}
-	books := state.Books
-	if r.side == protocol.Ashgrove {
-		held, owed, err := version1.Backing(ctx, r.Bridge, at.Hash)
-		if err != nil {
-			return nil, err
-		}
-		books.Held, books.Owed = held.Add(held, books.Held), owed
-	}
-	books.Booked = books.Held
-	return books, nil
+	return r.withInheritance(ctx, at, state.Books)
 }
 
 // statesUpTo reads the states of a block and of its nearest ancestors, newest first, in two round trips. With an error it

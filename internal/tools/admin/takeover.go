@@ -184,3 +184,11 @@ func (e oldEnd) compareSettings() ([]string, error) {
 	}
 	return notes, cmp.Or(r.err, old.err)
 }
+
+// pauseVersion1 pauses the old end, which is in service until it hands over.
+func (r *viewBatch) pauseVersion1(ctx context.Context) Call {
+	old, err := version1.ReadStatus(ctx, r.branch, r.head.Hash)
+	call := r.pause(old.Status, "pause version 1, which is still in service")
+	r.err = r.contract.wrap(err)
+	return call
+}

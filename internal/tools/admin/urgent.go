@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/plumbing/service"
 )
 
@@ -23,8 +22,7 @@ func Pause(contracts []*Contract) Task {
 		r := contract.readAnyNode(ctx)
 		proposal := Proposal{Calls: []Call{r.pause(r.status, "pause")}}
 		if r.err == nil && r.status.InPhase() == bridge.Waiting {
-			old, err := version1.ReadStatus(ctx, r.branch, r.head.Hash)
-			proposal.Calls, r.err = slices.Insert(proposal.Calls, 0, r.pause(old.Status, "pause version 1, which is still in service")), contract.wrap(err)
+			proposal.Calls = slices.Insert(proposal.Calls, 0, r.pauseVersion1(ctx))
 		}
 		if r.err != nil {
 			return Proposal{}, unreadError{r.err, contract}
@@ -45,7 +43,7 @@ func (r *viewBatch) pause(end bridge.Status, summary string) Call {
 	return call
 }
 
-// letsGuardianPause reports whether the end is newer than those of commit 47ddc915. No failure to tell may hold up a pause.
+// letsGuardianPause reports whether the end is newer than those of release 0.3.0. No failure to tell may hold up a pause.
 func (r *viewBatch) letsGuardianPause() bool {
 	if r.err != nil {
 		return false

@@ -13,7 +13,6 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
@@ -147,7 +146,7 @@ func keyOf(p payments.Payment) string {
 	return fmt.Sprintf("%s of the account %s (%s)", p.IdempotencyKey, p.Account, p.ID)
 }
 
-func lacksLogs(err error) bool { return errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err) }
+func lacksLogs(err error) bool { return errors.Is(err, ethrpc.ErrNoLog) || ethrpc.IsPruned(err) }
 
 // each visits the payments that have a status, and says of each whether the recovery has found it on a ledger.
 func (c Config) each(ctx context.Context, status payments.Status, visit func(_ payments.Payment, found store.Finding) error) error {

@@ -15,6 +15,9 @@ import (
 	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
+// batchesByOwner remembers what each sender has paid in batches through version 1.
+type batchesByOwner = Memo[common.Address, version1.Batches]
+
 // addOldBatches settles the texts whose owners may have sent batches through version 1. The contract cannot see into those,
 // so it calls a text cancelled even if one of them has paid it.
 //
