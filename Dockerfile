@@ -1,11 +1,11 @@
-# docker build --build-arg VERSION=$(git describe --tags --always) -t trestle .
+# docker build -t trestle .
 # The image has cgo and a C library, so that a hardware module's own library can be mounted into it.
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=unversioned
+ARG VERSION
 RUN scripts/release /release && mv /release/trestle-*-pkcs11 /trestle
 
 FROM debian:bookworm-slim

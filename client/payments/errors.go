@@ -9,7 +9,7 @@ type Code string
 const (
 	InvalidRequest      Code = "invalid_request"      // 400: the request is malformed, and `field` names what is wrong
 	InvalidSignature    Code = "invalid_signature"    // 400: an order's signature does not hold
-	OrderExpired        Code = "order_expired"        // 400: an order's `valid_before` has passed, or is too near
+	OrderExpired        Code = "order_expired"        // 400: an order's `valid_before` has passed, so its sender must sign it again
 	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the gateway's quote
 	Unauthorized        Code = "unauthorized"         // 401: the API key is missing, unknown or revoked
 	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope, or its account is suspended

@@ -11,7 +11,7 @@ import (
 	"trestle.example/trestle/internal/testrig/thirdparty"
 )
 
-// version1JSON has the same steps, measured on the contracts of commit 9d57691. Those have only text references, take
+// version1JSON has the same steps, measured on the contracts of release 0.1.0. Those have only text references, take
 // each signed burn in a transaction of its own, and fit 490 mints or 3,600 releases in a full delivery.
 //
 //go:embed version1.json

@@ -21,7 +21,7 @@ var numbered = regexp.MustCompile(`^v?(\d+\.\d+\.\d+.*)$`)
 
 // writeCharts makes a chart for each file in ops/helm/roles. They share their templates and most of their values.
 func writeCharts(dir string, source files, version string) error {
-	// Helm needs a version with three numbers, which a commit with no tag lacks.
+	// Helm needs a version with three numbers, which a name from $VERSION may lack.
 	chartVersion := "0.0.0-g" + version
 	if parts := numbered.FindStringSubmatch(version); parts != nil {
 		chartVersion = parts[1]

@@ -11,7 +11,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// These tests script what seeds of 530cbd75 played. A seed takes another course whenever a service's requests change.
+// These tests script what seeds of 0.2.0 played. A seed takes another course whenever a service's requests change.
 
 func shallow(_ protocol.Side, terms *terms) { terms.depths = [3]uint64{1, 2, 3} }
 

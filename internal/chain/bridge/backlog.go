@@ -20,7 +20,7 @@ func (b Backlog) HasLapsed(number, time uint64) bool {
 	return number <= b.Count && b.LapsesAt < time && time <= b.EndsAt()
 }
 
-// Backlogs reads those of all lanes. The Minter of commit 530cbd75 has none.
+// Backlogs reads those of all lanes. The Minter of release 0.2.0 has none.
 func Backlogs(ctx context.Context, node ethrpc.Client, minter common.Address, at common.Hash) (lanes [protocol.Lanes]Backlog, _ error) {
 	var questions []Question
 	for lane := range uint8(protocol.Lanes) {

@@ -49,7 +49,7 @@ func AllParts(side protocol.Side) (parts []Part) {
 	return parts
 }
 
-// IsModuleOrRecord reports whether the ends of commit 47ddc915 and before lack the part.
+// IsModuleOrRecord reports whether the ends of release 0.3.0 and before lack the part.
 func (p Part) IsModuleOrRecord() bool { return RowsPart <= p && p < EndPart }
 
 // In returns the address that a deployment file gives a module or a record, or zero.

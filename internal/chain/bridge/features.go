@@ -11,7 +11,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
-// Feature is something that the ends of commit 47ddc915 and before cannot do. Its text names it to a user.
+// Feature is something that the ends of release 0.3.0 and before cannot do. Its text names it to a user.
 type Feature string
 
 // The features.
@@ -38,7 +38,7 @@ func (e MissingFeatureError) Error() string {
 
 func (MissingFeatureError) Unwrap() error { return ErrMissingFeature }
 
-// Features says what one end can do, and how its switches stand. All is zero for an end of commit 47ddc915 or before.
+// Features says what one end can do, and how its switches stand. All is zero for an end of release 0.3.0 or before.
 // The Minter moves first, so a bridge has a feature once its Vault has.
 type Features struct {
 	Parts          bindings.Parts
@@ -63,7 +63,7 @@ func (b Bridge) Features(ctx context.Context, status Status, at common.Hash) (f 
 	return f, nil
 }
 
-// PartsOf reads an end's modules and records. An end of commit 47ddc915 or before has none.
+// PartsOf reads an end's modules and records. An end of release 0.3.0 or before has none.
 func PartsOf(ctx context.Context, ledger ethrpc.Client, end common.Address, at common.Hash) (bindings.Parts, error) {
 	parts, err := View(ctx, ledger, end, at, Endpoint.PackParts(), Endpoint.UnpackParts)
 	return parts, unlessOlder(err)

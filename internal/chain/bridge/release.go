@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 )
 
-// Release names a version of the contracts.
+// Release names a version of the contracts, by the folder of package bindings that has their code.
 type Release string
 
 // The releases whose contracts the programs work with.
@@ -18,6 +19,11 @@ const (
 	Release47ddc915 Release = "47ddc915"
 	Release530cbd75 Release = "530cbd75"
 )
+
+// String gives the number by which users know the release.
+func (r Release) String() string {
+	return cmp.Or(map[Release]string{Release47ddc915: "release 0.3.0", Release530cbd75: "release 0.2.0"}[r], string(r))
+}
 
 // earlierReleases is oldest first. A contract that a release has no code for was the same in the next.
 var earlierReleases = []Release{Release530cbd75, Release47ddc915}
@@ -33,7 +39,7 @@ func (c Creation) By(release Release) Creation {
 	return c
 }
 
-// withEarlierArguments takes the parts out of an end's arguments, and for 530cbd75 the helpers too.
+// withEarlierArguments takes the parts out of an end's arguments, and for 0.2.0 the helpers too.
 func (c Creation) withEarlierArguments(release Release) Creation {
 	if c.helperWords == 0 {
 		return c

@@ -12,7 +12,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The ends of 530cbd75 took only the first of today's arguments, and those of 47ddc915 the first two.
+// The ends of 0.2.0 took only the first of today's arguments, and those of 0.3.0 the first two.
 func TestAnEarlierEndGetsTheArgumentsThatItsReleaseGave(t *testing.T) {
 	deployer, inputs := common.Address{1}, bridge.Endpoint.GetABI().Constructor.Inputs
 	for _, side := range protocol.Sides {

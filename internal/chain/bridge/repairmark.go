@@ -14,7 +14,7 @@ func (b Bridge) RepairMark(ctx context.Context, status Status, at common.Hash) (
 		return common.Hash{}, nil
 	}
 	mark, err := View(ctx, b.RPC, status.Contracts.Endpoint, at, Endpoint.PackRepairMark(), Endpoint.UnpackRepairMark)
-	if ethrpc.IsRevert(err) { // The ends of commit 530cbd75 have no mark.
+	if ethrpc.IsRevert(err) { // The ends of release 0.2.0 have no mark.
 		return common.Hash{}, nil
 	}
 	return mark, err

@@ -15,7 +15,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// An instant payment has no text, so Ashgrove alone decides whether a deposit's text pays. But gateways up to 47ddc915 paid texts
+// An instant payment has no text, so Ashgrove alone decides whether a deposit's text pays. But gateways up to 0.3.0 paid texts
 // instantly, and those stay paid. This file finds them on Brindle.
 
 // brindlePatience is how long deposits wait for Brindle's newest block, before those with texts are set aside.

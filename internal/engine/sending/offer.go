@@ -50,7 +50,7 @@ type Offer struct {
 	Wait time.Duration
 	// Final has its ledger's newest block that is final in any lane, once Judge has found that the order is paid or never will be.
 	Final transfer.AsOf
-	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of commit 530cbd75 do.
+	// MayBeStale means that the ledger has been repaired and would take an order from before that, as the ends of release 0.2.0 do.
 	MayBeStale bool
 	// IsAhead means that Err only asks it to wait until an earlier number of its sender has been sent or passed.
 	IsAhead bool

@@ -256,7 +256,7 @@ func TestATwinThatWasPaidHoldsBackItsCleanForm(t *testing.T) {
 	})
 }
 
-// A reorg drops an order that was delivered. The ends of commit 530cbd75 cannot refuse it, but must still take new ones.
+// A reorg drops an order that was delivered. The ends of release 0.2.0 cannot refuse it, but must still take new ones.
 func TestARepairVoidsSignedOrders(t *testing.T) {
 	orders := []Order{
 		orderOf(protocol.Deposits, reading.Text("rent")), orderOf(protocol.Payouts, reading.Text("rent")), NumberedBurn(enginetest.Alice.Address(), enginetest.Dollar, transfer.WindowSeries, 1),

@@ -40,7 +40,7 @@ func (w *realInbox) deliverExactly(world *audittest.World) {
 	}
 }
 
-// Demand is over the cap, and hours pass. Half of the bridges begin with the ends of commit 530cbd75, and move.
+// Demand is over the cap, and hours pass. Half of the bridges begin with the ends of release 0.2.0, and move.
 func TestTheForecastAgreesWithTheContractsOnRandomHistories(t *testing.T) {
 	for seed := range uint64(map[bool]int{false: 8, true: 400}[isFullScale]) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -35,7 +35,7 @@ func (r *Relayer) readHorizon(ctx context.Context) read {
 			switch {
 			case err == nil:
 				r.horizon = horizon{head, latest.Uint64()}
-			case ethrpc.IsRevert(err): // The Minter of commit 530cbd75 honours any deadline.
+			case ethrpc.IsRevert(err): // The Minter of release 0.2.0 honours any deadline.
 				r.horizon = horizon{head, math.MaxUint64}
 			default:
 				return err

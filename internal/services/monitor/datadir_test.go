@@ -43,7 +43,7 @@ func TestCountingOnTheNextSlotCannotBeTurnedOn(t *testing.T) {
 	}
 }
 
-// The file was saved by the code of 530cbd75, after a forgery that these ledgers do not have.
+// The file was saved by the code of 0.2.0, after a forgery that these ledgers do not have.
 func TestAMemoryOfTheLastReleaseStillPauses(t *testing.T) {
 	w := start(t)
 	w.stop()

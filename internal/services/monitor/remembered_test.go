@@ -49,7 +49,7 @@ func TestARememberedShortfallStandsUntilACureOfEitherLedger(t *testing.T) {
 func TestAMemoryOfTheLastReleaseCoversAnAbsenceLongerThanTheLookback(t *testing.T) {
 	w := start(t)
 	w.stop()
-	w.memory.Bookmarks[ashgrove].Began = time.Time{} // 530cbd75 saved none.
+	w.memory.Bookmarks[ashgrove].Began = time.Time{} // 0.2.0 saved none.
 	w.config.Lookback.Duration = time.Minute
 	w.gift(1_000 * unit)
 	w.run(24 * time.Second)

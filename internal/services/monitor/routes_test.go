@@ -13,7 +13,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The monitor of 47ddc915 saved the file after a theft.
+// The monitor of 0.3.0 saved the file after a theft.
 func TestAFolderFromBeforeRoutesOpensWholeAsTheFirstRoutes(t *testing.T) {
 	root := t.TempDir()
 	must.NoError(t, os.CopyFS(root, os.DirFS("testdata/47ddc915")))

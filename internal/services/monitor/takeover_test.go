@@ -29,7 +29,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// oldData is a folder that the monitor of commit 9d57691 wrote. It has an answered loss, and an open forgery.
+// oldData is a folder that the monitor of release 0.1.0 wrote. It has an answered loss, and an open forgery.
 // The files *-arguments.hex beside it have the constructors' arguments of its bridge.
 const oldData = "testdata/version1"
 

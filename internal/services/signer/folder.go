@@ -49,7 +49,7 @@ func (f *routeFolder) claim() error {
 	if err := errors.Join(makeDir(f.dataDir), makeDir(f.path())); err != nil {
 		return err
 	}
-	// A signer of commit 47ddc915 or before locks the whole data_dir for itself.
+	// A signer of release 0.3.0 or before locks the whole data_dir for itself.
 	whole, own := flock.New(filepath.Join(f.dataDir, "lock")), flock.New(filepath.Join(f.path(), "lock"))
 	isHeld, err := whole.TryRLock()
 	if isHeld {

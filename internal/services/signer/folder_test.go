@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// oldRecord is what testdata/9d57691 holds. Commit 47ddc915 wrote the same files.
+// oldRecord is what testdata/9d57691 holds. Release 0.3.0 wrote the same files.
 var oldRecord = Record{
 	Height: 90, Signed: protocol.Checkpoint{{Count: 7, Hash: common.Hash{7}}}, Anchor: BlockID{Number: 83, Hash: common.Hash{8}},
 	Time: 1_800_000_090, Halt: "the ledger was rewritten",

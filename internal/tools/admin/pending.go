@@ -149,7 +149,7 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 		case revert.Name == "HistoryMoved":
 			return fmt.Errorf("not made%s: %w. See `trestle admin status`, and run this again if it is still wanted", asOf(at), errHistoryMoved)
 		case revert.Name == "NotMonitor":
-			return fmt.Errorf("that takes a monitor's key or the admin's, or the guardian's unless the ends are of commit 47ddc915 or before: %w", revert)
+			return fmt.Errorf("that takes a monitor's key or the admin's, or the guardian's unless the ends are of release 0.3.0 or before: %w", revert)
 		case isGap || errors.Is(err, txmgr.ErrNonceTaken):
 			// SECURITY: without an executor, nothing would refuse a second copy.
 			if tx.lostNonces++; tx.lostNonces == maxNonces || !tx.holder.IsExecutor && !tx.isPause() {

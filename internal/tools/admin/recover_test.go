@@ -39,7 +39,7 @@ func newDeepWorld(t *testing.T) *world {
 	return newTickingWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}, remitter))
 }
 
-// newReleasedWorld has the ends of commit 47ddc915, whose fees have no mark.
+// newReleasedWorld has the ends of release 0.3.0, whose fees have no mark.
 func newReleasedWorld(t *testing.T) *world {
 	return newTickingWorld(t, audittest.NewReleased(t, [3]uint32{8, 16, 32}, remitter))
 }

@@ -132,7 +132,7 @@ func (r *viewBatch) feeRise() repair.Call {
 	}
 }
 
-// marksFees reports whether the end is newer than those of commit 47ddc915, which have only their terms.
+// marksFees reports whether the end is newer than those of release 0.3.0, which have only their terms.
 func (r *viewBatch) marksFees() bool { return r.features().Parts != bindings.Parts{} }
 
 func (r *viewBatch) callsOf(commands []repair.Command) (calls []Call) {

@@ -87,7 +87,7 @@ func (c Contract) VerifyCode(ctx context.Context, at common.Hash) error {
 	return c.compare(ctx, at, claimed, c.route(), claimed.own)
 }
 
-// VerifyInherited compares the contracts that an end shares with its predecessors with this build's or 47ddc915's. Its error matches
+// VerifyInherited compares the contracts that an end shares with its predecessors with this build's or 0.3.0's. Its error matches
 // ErrNotOurs if they differ, as they do when another release created them. They are then only as trustworthy as the predecessor.
 func (c Contract) VerifyInherited(ctx context.Context, at common.Hash) error {
 	claimed, err := c.readClaims(ctx, at)
@@ -97,7 +97,7 @@ func (c Contract) VerifyInherited(ctx context.Context, at common.Hash) error {
 	first := c.route()
 	first.Source.Bridge, first.Destination.Bridge = c.local.Ends()[0], c.remote.Ends()[0]
 	if err = c.compare(ctx, at, claimed, first, claimed.inherited); errors.Is(err, ErrNotOurs) {
-		c.release = bridge.Release47ddc915 // Its permanent contracts are those of 530cbd75.
+		c.release = bridge.Release47ddc915 // Its permanent contracts are those of 0.2.0.
 		return c.compare(ctx, at, claimed, first, claimed.inherited)
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// checkPrevious checks an end that was created as an earlier release does. 530cbd75's file and constructors name no helpers.
+// checkPrevious checks an end that was created as an earlier release does. 0.2.0's file and constructors name no helpers.
 func checkPrevious(t *testing.T, release bridge.Release, side protocol.Side, falsify func(*protocol.Leg)) (r Report, _ deploy.Contract, head common.Hash) {
 	w, file := audittest.New(t), audittest.Deployment
 	ledger, settings := w.Source(side.Outbound()), audittest.Settings(side, [3]uint32{1, 1, 1})
@@ -53,7 +53,7 @@ func TestABridgeOf47ddc915IsCheckedAgainstItsOwnCode(t *testing.T) {
 func checkRelease(t *testing.T, release bridge.Release) {
 	for _, side := range protocol.Sides {
 		r, contract, head := checkPrevious(t, release, side, func(*protocol.Leg) {})
-		expect(t, r, Fine, string(release)+"'s code and constructor")
+		expect(t, r, Fine, release.String()+"'s code and constructor")
 		expect(t, r, Warning, "earlier release")
 		if !r.Healthy() {
 			t.Errorf("a sound bridge gives %+v", r)

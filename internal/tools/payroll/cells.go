@@ -92,7 +92,7 @@ func parseReference(cell string) (string, error) {
 	return reference, nil
 }
 
-// otherSpellings returns the texts besides its reference under which a row may be on the ledger: its cell, and what 530cbd75 made of that.
+// otherSpellings returns the texts besides its reference under which a row may be on the ledger: its cell, and what 0.2.0 made of that.
 func (r *Row) otherSpellings() []string {
 	if r.spelling == r.Reference {
 		return nil

@@ -220,7 +220,7 @@ func (g *gateway) failedBefore(row *Row, payment *payments.Payment) bool {
 	return payment.Status == payments.Failed && !g.wasOpen[row] && !isAnothersRow(row, payment)
 }
 
-// Until 47ddc915, a gateway failed a row as paid_elsewhere if another account had sent it, and named that account so.
+// Until 0.3.0, a gateway failed a row as paid_elsewhere if another account had sent it, and named that account so.
 var otherSender = regexp.MustCompile(`run the payroll again with --earlier-payer (0x[[:xdigit:]]{40})`)
 
 // otherSenderIn returns the account that such a reason names, or the zero address.

@@ -183,7 +183,7 @@ func TestAnotherPayerTakesTheNextMonthWithoutAnyCancellation(t *testing.T) {
 	})
 }
 
-// The reason is as 47ddc915 stored it.
+// The reason is as 0.3.0 stored it.
 func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
 	withoutRows(t, func(o *office) {
 		const row = "ANA,5,a\n"

@@ -56,7 +56,7 @@ export const lifetimeOf = ({ fast, lifetime }: Terms): number | undefined => (fa
 export const lastChainOf = ({ network }: RouteIn, { onward }: Terms): number | undefined =>
   onward ? routeIn(network, onward).brindle.chain_id : undefined
 
-/** Whether an order needs DepositOrder or BurnOrder, which the ends of commit 47ddc915 and before do not take. */
+/** Whether an order needs DepositOrder or BurnOrder, which the ends of release 0.3.0 and before do not take. */
 export const isFull = ({ fast, onward, feeTo, submitter }: Terms): boolean => Boolean(fast || onward || feeTo || submitter)
 
 /** The accounts that an order may pay. */

@@ -1,4 +1,4 @@
-// SECURITY: gateways up to 47ddc915 paid texts instantly, in place of deposits, and only Brindle records those. So a deposit with a
+// SECURITY: gateways up to 0.3.0 paid texts instantly, in place of deposits, and only Brindle records those. So a deposit with a
 // text is sent only once Brindle, or the API, has shown that it would not pay one again.
 import { type Address, type Hash, parseAbi } from 'viem'
 import { readContract } from 'viem/actions'

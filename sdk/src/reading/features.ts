@@ -1,4 +1,4 @@
-// What the end in service can do. The ends of commit 47ddc915 and before answer neither call, and can do none of it.
+// What the end in service can do. The ends of release 0.3.0 and before answer neither call, and can do none of it.
 import { type Address, type MulticallReturnType, zeroAddress } from 'viem'
 import type { Ledger } from '../client.ts'
 import { vaultModulesAbi } from '../generated/abi.ts'

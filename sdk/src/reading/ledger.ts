@@ -53,7 +53,7 @@ export function statusOf(ledger: Ledger, head: Head, result?: Status): Promise<S
   })
 }
 
-/** What a signed order XORs its `batches` with, so that it ends with the next repair. The ends of commit 530cbd75 have none. */
+/** What a signed order XORs its `batches` with, so that it ends with the next repair. The ends of release 0.2.0 have none. */
 export async function repairMarkOf(ledger: Ledger, head: Head): Promise<bigint> {
   const { repairedAt, contracts } = await statusOf(ledger, head)
   if (repairedAt === 0n) return 0n

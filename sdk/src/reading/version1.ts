@@ -1,4 +1,4 @@
-// All that the SDK knows of version 1 (commit 9d57691): how to find the payments of a bridge that this one has taken over.
+// All that the SDK knows of version 1 (release 0.1.0): how to find the payments of a bridge that this one has taken over.
 import { type Address, concat, type Hash, keccak256, parseAbi, parseAbiItem, size, zeroAddress, zeroHash } from 'viem'
 import { getLogs, readContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'

@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// sealInstant leaves an instant payment with a text in the treasury's first batch, as 47ddc915 may have.
+// sealInstant leaves an instant payment with a text in the treasury's first batch, as 0.3.0 may have.
 func (w *world) sealInstant(text string) []store.ID {
 	ids := w.accept(invoice(payments.Instant, text))
 	member := store.Member{Seq: 1, Tag: ids[0].Tag(), Tail: ids[0].Tail(), Sender: company.Address(), Recipient: shop, Amount: dollar, Ref: client.Text(text).Ref()}

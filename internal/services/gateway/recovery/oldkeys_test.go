@@ -19,7 +19,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// prunedBySchema2 runs the treasury's batches of schema2.sql. It returns that database as commit 530cbd75 left it once it had pruned them.
+// prunedBySchema2 runs the treasury's batches of schema2.sql. It returns that database as release 0.2.0 left it once it had pruned them.
 func (w world) prunedBySchema2() (folder string) {
 	c, _ := w.Connect()
 	defer c.Close()

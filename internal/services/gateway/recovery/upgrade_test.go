@@ -24,7 +24,7 @@ func (w world) load(dump string) string {
 	return folder
 }
 
-// The gateway of commit 530cbd75 wrote the database on these same ledgers. It has a webhook, a cancelled payment, and payments
+// The gateway of release 0.2.0 wrote the database on these same ledgers. It has a webhook, a cancelled payment, and payments
 // of every queue that are queued or sealed.
 func TestADatabaseOfSchema2EndsItsPaymentsAndTheyCanBeRecovered(t *testing.T) {
 	inWorld(t, func(w world) {

@@ -51,7 +51,7 @@ func labRequest(key string, dollars protocol.Amount) Submission {
 	return one
 }
 
-// The gateway of commit 47ddc915 wrote the rows, gave these IDs, and was killed.
+// The gateway of release 0.3.0 wrote the rows, gave these IDs, and was killed.
 func TestADatabaseOfSchema12OpensWhole(t *testing.T) {
 	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		location := fresh()

@@ -8,7 +8,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 )
 
-// The gateway of commit 530cbd75 wrote the rows, and was killed. Its hook held each payment whose key says so.
+// The gateway of release 0.2.0 wrote the rows, and was killed. Its hook held each payment whose key says so.
 func TestDeferredPaymentsOfSchema2StayInTheirRoutesAndPayAReferenceOnce(t *testing.T) {
 	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		location := fresh()

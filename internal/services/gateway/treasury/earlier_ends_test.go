@@ -40,7 +40,7 @@ func TestAPaymentWhoseCopyARepairVoidedSucceedsAgainAfterALoss(t *testing.T) {
 	})
 }
 
-// strand leaves a batch as the recovery of commit 530cbd75 did: it counts as carried, no block has it, and a cut has shut it out.
+// strand leaves a batch as the recovery of release 0.2.0 did: it counts as carried, no block has it, and a cut has shut it out.
 func strand(t *testing.T, nodes *sending.Client, db *store.Store, stuck []store.Submission) {
 	ctx := t.Context()
 	must.Get(db.Accept(ctx, stuck))

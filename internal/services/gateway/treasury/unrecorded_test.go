@@ -94,7 +94,7 @@ func TestAPaymentThatFailedBeforeALossIsListedIfADeepReorgPaysIt(t *testing.T) {
 	})
 }
 
-// The database is as 47ddc915 left one: a batch has given a payment back, with no block on record. Another gateway stands for that batch's second run.
+// The database is as 0.3.0 left one: a batch has given a payment back, with no block on record. Another gateway stands for that batch's second run.
 func TestAPaymentThatAnEarlierReleaseGaveBackAndCancelledIsListedIfItWasPaid(t *testing.T) {
 	for paidAs, doubts := range map[string]int{"urgent": 1, "another key": 0} {
 		t.Run(paidAs, func(t *testing.T) {

@@ -25,7 +25,7 @@ type Fiat struct {
 // NewFiat deploys one whose mint has an unlimited allowance. The users have dollars, and nothing on Brindle.
 func NewFiat(t testing.TB, users ...common.Address) Fiat { return blank(t).deployFiat(users) }
 
-// NewPreviousFiat is NewFiat with the ends of commit 530cbd75.
+// NewPreviousFiat is NewFiat with the ends of release 0.2.0.
 func NewPreviousFiat(t testing.TB, users ...common.Address) Fiat {
 	return blank(t).of(bridge.Release530cbd75).deployFiat(users)
 }

@@ -64,7 +64,7 @@ func NewApart(t testing.TB, firstID uint64, depths [3]uint32, users ...common.Ad
 	return w.deploy(depths, protocol.NoTag, false, users)
 }
 
-// NewReleased is NewDeep with the ends of commit 47ddc915.
+// NewReleased is NewDeep with the ends of release 0.3.0.
 func NewReleased(t testing.TB, depths [3]uint32, users ...common.Address) *World {
 	return blank(t).of(bridge.Release47ddc915).deploy(depths, protocol.NoTag, false, users)
 }
@@ -79,7 +79,7 @@ func NewOld(t testing.TB, users ...common.Address) *World {
 	return blank(t).deploy([3]uint32{1, 1, 1}, protocol.NoTag, true, users)
 }
 
-// NewPrevious is New with the ends of commit 530cbd75.
+// NewPrevious is New with the ends of release 0.2.0.
 func NewPrevious(t testing.TB, users ...common.Address) *World {
 	return blank(t).of(bridge.Release530cbd75).deploy([3]uint32{1, 1, 1}, protocol.NoTag, false, users)
 }
