@@ -9,5 +9,8 @@
 // Height checkpoints come from those states alone. Lane checkpoints need positions inside blocks, which ReadLogs finds
 // ahead of time (laneFinder). The signer holds no entries.
 //
+// Under a finality tag, it signs the tagged block and the last two multiples of each power of two below it, so that signers
+// whose nodes report different tags still share a recent block.
+//
 // Attester starts no goroutine and reads no clock. Run supplies both.
 package signer
