@@ -1,6 +1,7 @@
 // Shares the machine among stories. Some promises limit time, so a story starts only once there are cores to spare for it.
 import { statfsSync } from 'node:fs'
 import { availableParallelism } from 'node:os'
+import { setTimeout as sleep } from 'node:timers/promises'
 
 /** What a story uses in each of its phases: cores, and gigabytes of disk. journal/outside-cores.md has the measurements. */
 const LIGHT = { playing: [2.5, 2], draining: [2, 2], judging: [0.5, 0] }
@@ -29,7 +30,7 @@ const STORIES = {
   debts: [LIGHT, 7],
   move: [LIGHT, 7],
   relapse: [LIGHT, 7],
-  theft: [LIGHT, 7],
+  theft: [LIGHT, 10],
   upheaval: [LIGHT, 7],
   blackout: [LIGHT, 6],
   obstacles: [LIGHT, 6],
@@ -47,6 +48,9 @@ export const limitMs = (story) => 60_000 * (4 + 1.5 * planOf(story)[1])
 const HEADROOM = Number(process.env.HEADROOM ?? 1.6)
 if (!(HEADROOM >= 1)) throw new Error('HEADROOM must be a number, and at least 1')
 
+/** A story begins with its costliest seconds, in which 35 programs start and 3,000 deposits are delivered and looked up. */
+const APART_MS = 12_000
+
 /**
  * Calls `run` for each story, with a function that it must tell of each new phase, and its cores. The longest start first, so that all end at
  * about the same time. A story that needs more than the machine has runs alone.
@@ -58,6 +62,7 @@ export async function schedule(stories, folder, run) {
   const fits = (story) => !phases.size || room.every((most, i) => [...phases, [story, 'playing']].reduce((sum, each) => sum + uses(each)[i], 0) <= most)
   let wake
   for (const story of stories.toSorted((a, b) => planOf(b)[1] - planOf(a)[1])) {
+    if (phases.size) await sleep(APART_MS)
     while (!fits(story)) {
       await new Promise((resolve) => {
         wake = resolve

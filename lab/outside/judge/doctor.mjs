@@ -826,6 +826,7 @@ const LIES = {
     ['a row that is paid by a second payer', money.endedOnce, (r) => (aRow(r).sender = r.company.treasury)],
     ['"paid" before it is final', payrolls.resultsAreTrue, (r) => (wholeRun(r).at = wholeRun(r).asked)],
     ["another row's transfer", payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].transfer += '0')],
+    ['"paid_by_other" of its own payment', payrolls.resultsAreTrue, (r) => (r.payrolls.findLast(({ name }) => name === 'copy').payer = wholeRun(r).payer)],
     ['exit code 0 with a row pending', payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].result = 'pending')],
   ],
   exodus: [

@@ -182,7 +182,9 @@ export function cancelledIsNeverPaid(h, broke) {
     const report = told.of(order).find((each) => endOf(each) === 'cancelled' || each.what === 'cancel')
     if (!report) continue
     if (endOf(report) !== 'cancelled' || !(order.cancelling <= report.at)) broke('a cancellation and its answer disagree', order, report)
-    if (told.moves(order).length) broke('it was cancelled, and paid on some branch', order)
+    // Somebody else may have submitted the order before, in a block that a reorg had dropped by then.
+    const wasUndone = ({ tx, block }) => h.tx.has(tx) && block.orphanedBy < order.cancelling
+    if (!told.moves(order).every(wasUndone)) broke('it was cancelled, and paid on some branch', order)
   }
   const asked = told.orders.filter(({ cancelling }) => cancelling)
   if (!asked.some(({ isCancelled }) => isCancelled)) broke('nothing was cancelled')

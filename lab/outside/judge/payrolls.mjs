@@ -22,12 +22,13 @@ export function rowsArePaidOnce(h, broke) {
   return `${rows.length} rows, of which reorgs dropped ${dropped.length}`
 }
 
-function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer }, { at, earlierPayer }) {
+function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer }, { at, earlierPayer, payer: runner }) {
   if (result === 'earlier_payer') return (reference || payer !== earlierPayer) && 'that payer was not named'
   const row = h.order.get(amountOf({ amount }))
   if (result === 'conflict') return row && 'its reference had paid nothing else'
   if (row?.text !== reference || row.recipient !== recipient.toLowerCase()) return 'that is not a row of the file'
   if (result === 'pending') return undefined
+  if (result === 'paid_by_other') return !entriesOf(h, row).some(({ owner, block }) => owner !== runner && block.notBefore <= at) && 'no other had paid it'
   const sent = entriesOf(h, row).filter(({ tx, owner, block }) => tx === transaction && owner === payer.toLowerCase() && block.notBefore <= at)
   if (!sent.length) return 'that transaction had not sent it'
   if (result !== 'paid') return result !== 'sent' && `it was not ${result}`

@@ -123,7 +123,8 @@ export class Gateway {
     }
     await eventually("the gateway's payments to end", look, seconds)
     // The gateway would send these once their recipient is unblocked, while the record is being closed.
-    for (const order of this.record.orders) if (this.#setAside.get(order.amount) === 'recipient_refused') await this.cancel(order)
+    const refused = this.record.orders.filter(({ amount }) => this.#setAside.get(amount) === 'recipient_refused')
+    await Promise.all(refused.map((order) => this.cancel(order)))
   }
 
   /** Notes what was said of a payment. The long parts repeat from report to report, so each is kept once, in `texts`. */

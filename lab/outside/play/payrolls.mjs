@@ -48,16 +48,26 @@ export class Payroll {
   add = (count, options) => this.rows.push(...this.draft(count, options))
   loseResults = () => rmSync(this.results, { force: true })
 
-  /** Saves the rows in a new order, names the `payer` and any `earlierPayer`, and runs the command. It is killed when `signal` aborts. */
+  /** Saves the rows in a new order, names any `payer` and `earlierPayer`, and runs the command. It is killed when `signal` aborts. */
   async run({ rows = this.rows, flags = this.flags, as = 'plain', payer = this.payer, earlierPayer, signal } = {}) {
     const shuffled = rows.map((row) => [Math.random(), row]).sort(([a], [b]) => a - b)
-    const named = [payer.address, this.ledger === 'brindle' ? 'payouts' : 'deposits', earlierPayer ?? '']
+    const named = [payer?.address ?? '', this.ledger === 'brindle' ? 'payouts' : 'deposits', earlierPayer ?? '']
     writeFileSync(this.file, SAVED_AS[as](shuffled.map(([, row]) => ({ ...row, named }))))
     const args = ['pay', this.file, '--yes', ...(this.ledger === 'brindle' ? ['--burn'] : []), ...flags]
     const { result, ...times } = await timed(() => this.network.run(args, LONGEST_RUN_MS, signal))
     const results = existsSync(this.results) ? parseCsv(readFileSync(this.results, 'utf8')) : []
     const [amounts, said] = [rows.map(({ amount }) => amount), `${result.stdout}${result.stderr}`.slice(-1000)]
-    this.record.payrolls.push({ name: this.name, isDry: flags.includes('--dry-run'), earlierPayer, ...times, code: result.code, said, amounts, results })
+    this.record.payrolls.push({
+      name: this.name,
+      isDry: flags.includes('--dry-run'),
+      payer: (payer ?? this.payer).address.toLowerCase(),
+      earlierPayer,
+      ...times,
+      code: result.code,
+      said,
+      amounts,
+      results,
+    })
     return result
   }
 

@@ -1,7 +1,7 @@
 // Three files are paid side by side: 5,000 deposits and 300 burns by their payers' own keys, and 1,500 deposits through a gateway. Each run
 // is killed as soon as it has paid something, and a reorg then drops part of that. Between runs the files are shuffled, lengthened and
 // saved in other dialects, and their results are lost. Then files with mistakes are run, and other payers try the same rows.
-import { writeFileSync } from 'node:fs'
+import { readFileSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { eventually, view } from '../play/ask.mjs'
 import { Company, dollars } from '../play/company.mjs'
@@ -39,6 +39,14 @@ async function payInFits(stage, payroll, count) {
   ])
 }
 
+/** Another key runs a copy that names no payer, on a machine that knows of no earlier run. Only the ledger can stop it. */
+async function runElsewhere(stage, rows, other) {
+  const flags = keyOf(stage, other)
+  writeFileSync(flags[1], `cache_dir = "${join(stage.network.dir, 'another-cache')}"\n${readFileSync(flags[1], 'utf8')}`)
+  const copy = new Payroll(stage, 'copy', 'ashgrove', other, flags)
+  await expectExit(stage, 'a copy of the file pays nothing with another key', 3, /paid.by.other/, copy.finish({ rows, payer: null }))
+}
+
 async function tryMistakes(stage, deposits, other, viaGateway) {
   const mistakes = new Payroll(stage, 'mistakes', 'ashgrove', other, keyOf(stage, other))
   const [good, bad] = mistakes.draft(2, { isDue: false })
@@ -58,6 +66,7 @@ async function tryMistakes(stage, deposits, other, viaGateway) {
   deposits.loseResults()
   await expectExit(stage, 'nor does a gateway, without the results', 2, /earlier_payer/, deposits.run({ flags: viaGateway }))
   const [first, ...rest] = deposits.rows
+  await runElsewhere(stage, rest, other)
   await expectExit(stage, 'a paid row cannot be changed', 2, /row \d+/, deposits.run({ rows: [{ ...first, amount: first.amount + UNIT }, ...rest] }))
   deposits.add(20, { payer: other })
   const handedOver = { ...asOther, payer: other, earlierPayer: deposits.payer.address }
