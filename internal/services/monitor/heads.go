@@ -8,8 +8,24 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
-// maxHeadWait is how long a step waits for what it has asked of a ledger's head.
-const maxHeadWait = 3 * time.Second
+const (
+	// maxHeadWait is how long a step waits for what it has asked of a ledger's head.
+	maxHeadWait = 3 * time.Second
+	// Reading a head takes dozens of requests. A node that has spoiled quickTries reads in a row is asked only once in each headRest.
+	quickTries = 3
+	headRest   = 500 * time.Millisecond
+)
+
+// spoiledReads counts the reads in a row in which a node named its head, and then failed to show it.
+type spoiledReads struct {
+	count int
+	at    time.Time
+	err   error
+}
+
+func (s spoiledReads) rests(now time.Time) bool {
+	return s.count >= quickTries && now.Sub(s.at).Abs() < headRest
+}
 
 // headRead is one look at a ledger's head. Like an errand it works on a copy, so that it can outlast its step.
 type headRead struct {
@@ -46,6 +62,9 @@ func (r *headRead) run(ctx context.Context, now time.Time) {
 // SECURITY: a provider that hangs, or limits the rate of requests, must not keep the other ledger from being checked and paused.
 func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]headUpdate, errs [2]error) {
 	errs = m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
+		if w.spoiled.rests(now) {
+			return w.spoiled.err
+		}
 		if w.reading == nil {
 			w.reading = m.beginRead(ctx, w, now)
 		}
@@ -60,6 +79,9 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 		if w.reading, w.reachable = nil, read.reachable; read.err == nil {
 			updates[w.side] = read.update
 			w.adopt(&read.next, read.update, now)
+			w.spoiled = spoiledReads{}
+		} else if read.reachable {
+			w.spoiled = spoiledReads{w.spoiled.count + 1, now, read.err}
 		}
 		return read.err
 	})

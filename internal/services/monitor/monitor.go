@@ -56,6 +56,7 @@ type watcher struct {
 	backlogs  backlogWatch
 	forwarder forwarderWatch
 	reading   *headRead // nil unless one has outlasted its step
+	spoiled   spoiledReads
 
 	unlistedEnds int // successors that the node has named, and the deployment file lacks
 	reachable    bool

@@ -2,6 +2,7 @@ package monitor_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -126,4 +127,41 @@ func TestGarbledTimeOfAnOldBlockPausesNothing(t *testing.T) {
 	if w.wantCalm(); len(told) == 0 {
 		t.Error("nothing was garbled")
 	}
+}
+
+// spoiling is a node that names its heads, and may refuse every call.
+type spoiling struct {
+	*evmtest.Node
+	refuses bool
+	reads   int
+}
+
+func (n *spoiling) Head(ctx context.Context) (ethrpc.Header, error) {
+	n.reads++
+	return n.Node.Head(ctx)
+}
+
+func (n *spoiling) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if n.refuses {
+		return nil, errors.New("the reply is too large")
+	}
+	return n.Node.Call(ctx, call, at)
+}
+
+func TestANodeThatSpoilsEveryReadIsAskedTwiceASecond(t *testing.T) {
+	w := start(t)
+	node := &spoiling{Node: w.nodes[brindle], refuses: true}
+	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], node}, pauseKey, w.monitor.Memory())
+	for i := range time.Duration(100) {
+		if w.monitor.Step(w.Context(), w.now.Add(i*100*time.Millisecond)) == nil {
+			t.Fatal("a step hid that a ledger cannot be read")
+		}
+	}
+	if node.reads < 20 || node.reads > 23 {
+		t.Errorf("the head was read %d times in 10 s", node.reads)
+	}
+	node.refuses = false
+	w.run(12 * time.Second)
+	w.forge(brindle, 1, w.loot(brindle, 999*unit))
+	w.wantPaused(30*time.Second, forged...)
 }
