@@ -16,7 +16,7 @@ import (
 // bytes of JSON can take over a hundred once decoded, and go-ethereum's client decodes whatever it is sent.
 const (
 	maxReplyBytes = 64 << 20
-	// maxStateBytes is for a call or an account's code. No true one has a tenth of it.
+	// maxStateBytes is for a call, an account's code or a transaction. The largest that 16,777,216 gas can buy has 3.4 MB.
 	maxStateBytes = 4 << 20
 	maxErrorBytes = 1 << 20
 	// A result may have freeValues values, and one more for every bytesPerValue of its length. Logs have one for about 45.
@@ -63,7 +63,7 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 		return err
 	}
 	limit := maxReplyBytes
-	if method == "eth_call" || method == "eth_getCode" {
+	if method == "eth_call" || method == "eth_getCode" || method == "eth_getTransactionByHash" {
 		limit = maxStateBytes
 	}
 	reply, err := l.exchange(ctx, id, request, limit)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/rpc"
 	json "github.com/go-json-experiment/json/v1"
@@ -16,6 +17,9 @@ type gate struct {
 	bytes  int
 	passed chan struct{}
 }
+
+// rooms keeps the buffers of replies that have passed each gate. A node that floods would otherwise make gigabytes of garbage.
+var rooms [2]sync.Pool
 
 // poster is a link over HTTP.
 type poster struct {
@@ -47,7 +51,7 @@ func (p poster) exchange(ctx context.Context, _ uint64, body []byte, limit int) 
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 		return nil, rpc.HTTPError{Status: response.Status, StatusCode: response.StatusCode, Body: text}
 	}
-	var text bytes.Buffer
+	text := new(bytes.Buffer)
 	isWhole := func(within int) bool {
 		_, err = text.ReadFrom(io.LimitReader(response.Body, int64(within-text.Len())))
 		return err != nil || text.Len() < within
@@ -62,6 +66,13 @@ func (p poster) exchange(ctx context.Context, _ uint64, body []byte, limit int) 
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		room, isKept := rooms[i].Get().(*bytes.Buffer)
+		if !isKept {
+			room = new(bytes.Buffer)
+		}
+		defer func() { room.Reset(); rooms[i].Put(room) }()
+		room.Write(text.Bytes())
+		text = room
 	}
 	if err != nil {
 		return nil, err

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -77,15 +76,9 @@ func Open(name string, ops service.Ops, networkFile string, key keys.Config) (s 
 	return s, err
 }
 
-// TuneCollector sets Go's garbage collector, except where GOGC or GOMEMLIMIT has.
-func TuneCollector(percent int, memoryLimit int64) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
-}
+// Ballast is for a service that answers many requests to keep alive. It is never touched, so it takes no memory, but the collector
+// counts it. A small heap then has that much room for garbage, which would otherwise take a fifth of the CPU, and a large one still only doubles.
+func Ballast() []byte { return make([]byte, 128<<20) }
 
 // Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
 func (s *Service) Serve(address string, secure service.TLS, handler http.Handler) {

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -26,13 +26,11 @@ const (
 	refreshBloomsEvery = time.Second
 	restoreEvery       = 15 * time.Second
 	tallyEvery         = 2 * time.Second
-	// With the default setting the collector would run many times a second, and delay requests.
-	gcPercent = 200
 )
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	daemon.TuneCollector(gcPercent, math.MaxInt64) // Clients and streams decide how large the heap is, so they could fill any limit.
+	defer runtime.KeepAlive(daemon.Ballast())
 	network, err := configfile.LoadNetwork(config.Deployment)
 	if err != nil {
 		return err

@@ -24,10 +24,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// ballast is never touched, so it takes no memory, but the collector counts it. A small heap then has that much room for the garbage
-// of requests, which would otherwise take a fifth of the CPU, and a large one still only doubles.
-const ballast = 128 << 20
-
 // Surroundings are all that a replica reaches outside its process. Run opens the real ones, and the simulation brings its own.
 type Surroundings struct {
 	Network protocol.Network
@@ -57,7 +53,7 @@ func NewReplica(config Config, around Surroundings) *Replica {
 
 // Run serves until ctx ends. It waits for a database or nodes that are down, since hosts restart in any order.
 func Run(ctx context.Context, config Config) error {
-	defer runtime.KeepAlive(make([]byte, ballast))
+	defer runtime.KeepAlive(daemon.Ballast())
 	network, routes, err := config.Open("", nil)
 	if err != nil {
 		return err
