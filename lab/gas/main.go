@@ -7,8 +7,8 @@
 // With -mix it prints the figures for the gateway's traffic on ends with every optional part, under both forks and with
 // both dollars. The last result is committed as mix.json.
 //
-// With -table it prints the tables in docs/gas.md, which compare the figures with their targets and with version 1's,
-// and also have Circle's USDC and Amsterdam's gas prices.
+// With -table it prints the figures of docs/gas.md, beside their targets and those of release 0.1.0. The tables
+// also have Circle's USDC and Amsterdam's gas prices.
 package main
 
 import (
@@ -21,7 +21,7 @@ import (
 )
 
 func main() {
-	asTable := flag.Bool("table", false, "print the tables of docs/gas.md; run it in the lab's folder")
+	asTable := flag.Bool("table", false, "print the figures of docs/gas.md, beside those of release 0.1.0; run it in the lab's folder")
 	mix := flag.Bool("mix", false, "print the figures of mix.json; run it in the lab's folder")
 	flag.Parse()
 	if err := run(*asTable, *mix); err != nil {
