@@ -44,7 +44,7 @@ type changes struct {
 	reorged bool
 	// overtaken means that a delivery outside the plan succeeded first.
 	overtaken bool
-	// outclaimed means that another account's claim succeeded first: for the same lane, if this is a claim too.
+	// outclaimed means that a claim outside the plan succeeded first: for the same lane, if this is a claim too.
 	outclaimed bool
 	// pipelineBroken means that a batch ahead in the plan reverted or was replaced. Its revert is judged on its own.
 	pipelineBroken bool
@@ -281,7 +281,9 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) changes {
 			if r.tx == batch {
 				break
 			}
-			if r.Err == nil && r.tx.isClaim() && r.tx.from != batch.from {
+			// A claim that a node took, though it answered with an error, stays behind whatever replaces the batch ahead of it.
+			replacedAhead := slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return tx.nonce == r.tx.nonce && tx.hash != r.tx.hash })
+			if r.Err == nil && r.tx.isClaim() && (r.tx.from != batch.from || batch.isClaim() && replacedAhead) {
 				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.claimedLane() == batch.claimedLane()
 			}
 			if !r.delivered(l) {
