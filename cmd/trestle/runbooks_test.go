@@ -18,7 +18,8 @@ func TestTheRunbooksCommandsExist(t *testing.T) {
 		for _, match := range shown.FindAllStringSubmatch(string(must.Get(os.ReadFile(page))), -1) {
 			count++
 			command, rest, err := rootCommand().Find(strings.Fields(match[1]))
-			if err != nil || command.HasSubCommands() && len(rest) > 0 && rest[0][0] != '-' && command.ValidateArgs(rest[:1]) != nil {
+			takesWords := !command.HasSubCommands() || command.Name() == "init"
+			if err != nil || !takesWords && len(rest) > 0 && rest[0][0] != '-' {
 				t.Errorf("%s: there is no command %q", page, match[1])
 				continue
 			}
