@@ -8,7 +8,7 @@ It paid a file of two rows, and got a statement that passed `--check`. Every amo
 | --- | --- |
 | The new signer was `ready`, but no coordinator read its feed. The steps for a rotation covered only a new key at an old URL | [admin.md](../docs/admin.md#rotating-a-signer-while-the-bridge-runs) says who must list the feed |
 | The doctor says to fix each `FAULT`, but an operator who is joining cannot fix `role` | [operating.md](../docs/operating.md) says to expect it |
-| A signer on the demo took three manuals and `network.json` | [lab.md](../docs/lab.md#trying-a-signer-of-your-own) has the commands |
+| A signer on the demo took three manuals and `network.json` | [signer.md](../docs/signer.md#try-it-on-the-demo) has the commands |
 | `trestle statement` needs the API's address, which the demo does not print | [statements.md](../docs/statements.md) says where it is |
 
 The README and the demo's hints both used `invoice-1` for different payments, so whichever came second was refused, as it should be.
