@@ -51,7 +51,7 @@ func adminCommand() *cobra.Command {
 	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job; pause does unless given --wait=false")
 	flags.BoolVar(&c.options.ReplacePending, "replace-pending", false, "replace a stuck transaction of the key that this command did not send")
 	flags.StringVar(&c.key.Keystore, "keystore", "", "the encrypted key `file` that --send signs with")
-	flags.StringVar(&c.key.PasswordFile, "password-file", "", "the `file` that holds its password")
+	flags.StringVar(&c.key.PasswordFile, "password-file", "", "the `file` that holds the keystore's password")
 	flags.Uint64Var(&c.options.MaxFeeGwei, "max-fee-gwei", 5_000, "the most to offer for a unit of gas")
 	command.MarkFlagsMutuallyExclusive("send", "calldata", "safe-dir")
 

@@ -49,7 +49,7 @@ func (c *console) repair() *cobra.Command {
 		repair admin.Repair
 		check  bool
 	)
-	command := c.task("repair", "Put both inboxes back on the true history (timelocked)", cobra.NoArgs,
+	command := c.task("repair", "Correct both ledgers' records after a forgery or a deep reorg (timelocked)", cobra.NoArgs,
 		func([]string) (admin.Task, error) { return repair.Task(), c.requireBoth("a repair") })
 	command.Flags().BoolVar(&repair.Force, "force", false, "plan even if the ledgers cannot tell whether some transfer has been carried out")
 	command.Flags().BoolVar(&repair.NoRefill, "no-refill", false, "leave the Escrow short, for a loss that a wind-down will share")

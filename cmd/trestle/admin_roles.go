@@ -86,8 +86,8 @@ func (c *console) rotate() *cobra.Command {
 		}
 		return admin.Rotate(c.ends, change), err
 	})
-	command.Flags().StringSliceVar(&remove, "remove", nil, "the `addresses` of the signers that go")
-	command.Flags().StringSliceVar(&add, "add", nil, "the `addresses` of those that come")
+	command.Flags().StringSliceVar(&remove, "remove", nil, "the `addresses` of the signers to remove")
+	command.Flags().StringSliceVar(&add, "add", nil, "the `addresses` of the signers to add")
 	command.Flags().Uint8Var(&change.Threshold, "threshold", 0, "the signatures that a delivery needs (default: as now)")
 	command.MarkFlagsOneRequired("remove", "add", "threshold")
 	return command

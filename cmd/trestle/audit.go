@@ -31,7 +31,7 @@ func auditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Verify from the ledgers alone that every transfer is accounted for and every token backed",
-		Long: "Verify P1 to P3 from the ledgers alone, for every route or for the one that --route names. No key and no bridge service is needed.\n" +
+		Long: "It checks every route, or the one that --route names, and needs no key and no bridge service.\n" +
 			"It exits 0 only if all of them are sound, and otherwise names each bad transfer.\n" +
 			"It works from the present state and a few lookups, at any age. --full also replays every log since the deployment.",
 		Example: "  trestle audit --config client.toml\n" +
@@ -58,7 +58,7 @@ func auditCommand() *cobra.Command {
 	f.where.register(command.Flags())
 	command.Flags().Lookup("route").Usage = "the `name` of the one route to audit (default all)"
 	command.Flags().Var(&f.ashgrove, "ashgrove-blocks", "the blocks to audit; either end may be left out (default: all)")
-	command.Flags().Var(&f.brindle, "brindle-blocks", "the same for the Minter's chain")
+	command.Flags().Var(&f.brindle, "brindle-blocks", "the Minter's chain's blocks to audit, as for --ashgrove-blocks")
 	command.Flags().BoolVar(&f.full, "full", false, "also replay every log since the deployment")
 	command.Flags().StringVar(&f.progressFile, "progress-file", "", "keep the progress of --full in this file, and go on from it; each further route's is in FILE.NAME")
 	command.Flags().BoolVar(&f.asJSON, "json", false, "print the report as JSON")

@@ -25,8 +25,8 @@ type initLedgers struct {
 
 func (l *initLedgers) register(flags *pflag.FlagSet) {
 	flags.StringVar(&l.pair[protocol.Ashgrove], "ashgrove", "", "the `chain` where dollars are locked")
-	flags.StringVar(&l.pair[protocol.Brindle], "brindle", "", "the `chain` where they are minted")
-	flags.StringVar(&l.deployment, "deployment", "", "the public network `file`, in place of those two")
+	flags.StringVar(&l.pair[protocol.Brindle], "brindle", "", "the `chain` where backed tokens are minted")
+	flags.StringVar(&l.deployment, "deployment", "", "the public network `file`, in place of --ashgrove and --brindle")
 	flags.StringSliceVar(&l.routes, "route", nil, "the `names` of the network's routes to serve (default all)")
 	flags.StringArrayVar(&l.nodes, "node", nil, "a node of one of the network's ledgers, as `NAME=URL`; repeat it for each ledger")
 }

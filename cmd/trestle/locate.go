@@ -38,15 +38,15 @@ type bridgeFlags struct {
 }
 
 func (f *bridgeFlags) register(flags *pflag.FlagSet) {
-	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of the other flags, which show a URL's secrets to every user (default $"+clientFileVariable+")")
+	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of --deployment, --ashgrove and --brindle; it keeps a URL's secrets off the command line (default $"+clientFileVariable+")")
 	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of a node of the Vault's chain; list three, and one that lies, lags or hangs changes nothing")
-	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for the Minter's chain")
+	flags.StringSliceVar(&f.brindle, "brindle", nil, "the JSON-RPC `URL` of a node of the Minter's chain, as for --ashgrove")
 	flags.DurationVar(&f.maxHeadAge, "max-head-age", 0, "conclude nothing from nodes whose newest block is older (default: the file's max_head_age, or 1m)")
 	registerLeastBlocks(flags, &f.minBlock)
 	flags.StringVar(&f.deployment, "deployment", "", "the public network or deployment `file`")
 	registerRoute(flags, &f.route)
-	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of the file")
-	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
+	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of --deployment")
+	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of --deployment")
 }
 
 func registerLeastBlocks(flags *pflag.FlagSet, least *transfer.Heights) {

@@ -113,7 +113,7 @@ for a reference that another program has sent or is still sending, alone or in a
 
 func registerNewSince(flags *pflag.FlagSet, since *time.Time, what string) {
 	flags.TimeVar(since, "new-since", time.Time{}, []string{time.RFC3339, time.DateOnly},
-		"say that "+what+" was not sent before this `time`, so that it is none that an earlier deep reorg removed")
+		"say that "+what+" was not sent before this `time`, so that it is not mistaken for a payment that a deep reorg removed")
 }
 
 const replacePendingFlag = "replace-pending"

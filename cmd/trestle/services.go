@@ -16,23 +16,23 @@ import (
 )
 
 func signerCommand() *cobra.Command {
-	return serviceCommand("signer", "Attest what this operator's own nodes show", signer.LoadConfig, signer.Run)
+	return serviceCommand("signer", "Run a signer, which signs the transfers that your own nodes show to be final", signer.LoadConfig, signer.Run)
 }
 
 func coordinatorCommand() *cobra.Command {
-	return serviceCommand("coordinator", "Gather signatures and deliver transfers", coordinator.LoadConfig, serve.Run)
+	return serviceCommand("coordinator", "Run a coordinator, which gathers signatures and delivers transfers", coordinator.LoadConfig, serve.Run)
 }
 
 func monitorCommand() *cobra.Command {
-	return serviceCommand("monitor", "Check the backing and every delivery, and pause if they are wrong", monitor.LoadConfig, monitor.Run)
+	return serviceCommand("monitor", "Run a monitor, which checks the backing and every delivery, and pauses the bridge if they are wrong", monitor.LoadConfig, monitor.Run)
 }
 
 func apiCommand() *cobra.Command {
-	return serviceCommand("api", "Tell anyone where a transfer is, over HTTP", api.LoadConfig, api.Run)
+	return serviceCommand("api", "Run the public API and the web app, which say where transfers are", api.LoadConfig, api.Run)
 }
 
 func fillerCommand() *cobra.Command {
-	return serviceCommand("filler", "Pay fast deposits at once from your own tokens, for their fees", filler.LoadConfig, filler.Run)
+	return serviceCommand("filler", "Run a filler, which pays fast deposits at once from your own tokens, for their fees", filler.LoadConfig, filler.Run)
 }
 
 // serviceCommand runs a service from one configuration file, until it is interrupted.

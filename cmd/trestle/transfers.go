@@ -27,7 +27,7 @@ var selectingFlags = []struct {
 	{"sender", "sent by this `account`", true},
 	{"recipient", "sent to this `account`", true},
 	{"ref", "with this `reference`; add --sender, since anyone can use any", false},
-	{"direction", "`deposits` or payouts", false},
+	{"direction", "in this `direction`: deposits or payouts", false},
 	{"stage", "in one of these `stages`, such as refunded,owed", false},
 }
 

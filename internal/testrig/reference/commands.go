@@ -2,6 +2,7 @@ package reference
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -34,10 +35,10 @@ func subcommands(parent *cobra.Command, heading string, firstWith map[string]*co
 			parts = append(parts, sentence(command.Short))
 		}
 		if command.Long != "" {
-			parts = append(parts, strings.TrimSpace(command.Long))
+			parts = append(parts, examples.ReplaceAllStringFunc(command.Long, fenced))
 		}
 		if command.Example != "" {
-			parts = append(parts, "```sh\n"+command.Example+"\n```")
+			parts = append(parts, fenced(command.Example))
 		}
 		if rows := flagRows(command.LocalFlags()); len(rows) > 0 {
 			flags, err := table([]string{"Flag", "Default", "Meaning"}, rows)
@@ -58,6 +59,13 @@ func subcommands(parent *cobra.Command, heading string, firstWith map[string]*co
 		parts = append(parts, below...)
 	}
 	return parts, nil
+}
+
+// examples matches the indented lines of a help text.
+var examples = regexp.MustCompile(`(?m)^  .*(\n  .*)*`)
+
+func fenced(indented string) string {
+	return "```sh" + strings.ReplaceAll("\n"+indented, "\n  ", "\n") + "\n```"
 }
 
 func flagRows(flags *pflag.FlagSet) (rows [][]string) {
