@@ -233,7 +233,7 @@ The same is true of the sections from here to [More signers](#more-signers).
 | Work | Target | Measured | Command |
 | --- | --- | --- | --- |
 | Peak, 300 + 300 a second, two signers out | p99 mint 4 s, release 15 s | **2.5 to 3.5 s, and 12.6 to 12.8 s**, in six runs | `make bench ONLY=peak` |
-| The same, drained to the end, with 2,000 API look-ups a second | the same; look-ups 50 ms | 2.5 s and 12.6 s. **Look-ups missed**, at a p99 of 65 ms | [api.md](../docs/api.md#the-benchmark) |
+| The same, drained to the end, with 2,000 API look-ups a second | the same; look-ups 50 ms | 2.5 s and 12.6 s. **Look-ups missed**, at a p99 of 65 ms | [api.md](../docs/running-the-api.md#the-benchmark) |
 | Machines failing at peak | worst minute 10 s and 27 s | 6.3 s and 19.3 s | `make bench ONLY=failover` |
 | Three times peak, one machine | 30 s | 10.4 s and 14.8 s. The first try missed, at 35.8 s for releases, until [a node's heap limit](ledger-storage.md#the-heap-limit-has-to-give-way) was fixed | `make bench ONLY=triple-peak` |
 | Five times peak, machines 80 ms apart | 30 s | 11.4 s and 14.8 s | `lab/scenarios/hosts/five-peaks.toml` |

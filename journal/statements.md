@@ -31,7 +31,7 @@ first and last minutes read run by run. Each tally now has its own first and las
 | 20,000,000 batched, once | 14 µs, on another day | 17.2 µs, and 32 in the worst million; 146 bytes |
 
 **Single transfers now miss the 30 µs,** as they already missed the 250 bytes. Tallying reads each one's two rows again. PostgreSQL took 28.6 µs of the
-replica's process over 6,600,000, in one run. The times of the statements are in [the manual](../docs/statements.md#speed). On cores with a load of over 300, the
+replica's process over 6,600,000, in one run. The times of the statements are [below](#speed). On cores with a load of over 300, the
 sender's took 0.18 s by the API and 0.9 s by the command.
 
 Sheets are made in order, so one undelivered transfer holds up all later ones. Leaving it out of its sheet would need a second kind of sheet that is made again.
@@ -68,3 +68,24 @@ tokens' events, and none differed. For 30 of them the nodes kept only 64 states.
 
 No event has a transfer's fee, and old state is pruned, so the index follows `TermsSet` and `HandedOver` and checks the result against each state that it reads.
 A fee in each run would have needed a ninth flag, and every run rewritten. A migrated index does not read old logs again, so its earlier fees are unknown.
+
+## Speed
+
+```sh
+go test -C lab ./lookups -run '^$' -bench Books -benchtime 3x -timeout 1h -transfers 20000000
+```
+
+| | SQLite, 20,000,000 transfers | PostgreSQL, 6,600,000 |
+| --- | --- | --- |
+| A sender's statement, by the API and by the command | 32 and 84 ms, for 3,316,000 transfers | 26 and 70 ms, for 1,083,000 |
+| A recipient's, whose transfers lie among others' | 30 and 63 ms, for 497,000 | 40 and 71 ms, for 162,000 |
+| Finding that none is `owed`, and that none is late | 13 and 1 ms | 162 and 2 ms |
+| An export | 61,000 rows a second | 19,000 |
+| The p99 of one client's look-ups, alone and beside an export | 5.5 and 5.5 ms | 21 and 20 ms |
+
+Each is from three repeats on an idle replica, with the index in tmpfs. The two benchmarks shared ten cores of a virtual AMD EPYC with others like them.
+
+All exports together use at most half a core, and a quarter while look-ups are being read. Two statements or searches run at a time, and one for each client.
+
+A replica tallies transfers in the order in which they were sent, once they have ended. While one transfer stays undelivered, later ones are read one by one.
+A search by stage then takes more pages, and a statement gets a 422 if the account has too many of them: about 60,000 that were sent singly, or several million in its own batches.

@@ -101,3 +101,18 @@ A payment was followed by its transaction, which the browser may never hear of. 
 - The form asks for a new quote when it is submitted. Waiting for the one on the screen would still let through one that is five seconds old, or whose refresh has failed.
 - `1.000` is refused, and not just shown more clearly, since a button's label is easy to miss. `12 50` became 1250 because the field was trimmed after each key.
 - The first label for a dropped payment, "Paid by another transaction", made a phone's list scroll sideways. The browser test's check of widths caught it.
+
+## What the SDK's calls cost
+
+These are a new client's costs until its first transaction is sent, or until its answer. They come from [timing.ts](../sdk/test/timing.ts), with nodes on
+loopback, on a 32-core machine that other work had overloaded. The check of the recipients is not counted in them: it adds a request to each ledger for every 256, and no round trip.
+
+| Call | Small | Large |
+| --- | --- | --- |
+| `send` | 42 ms, 14 requests | |
+| `sendBatch` of numbers | 1: 91 ms, 13 requests | 500: 93 ms, 18 requests, 992 gas each |
+| `sendBatch` of texts | 1: 35 ms, 13 requests | 500: 315 ms, 16 requests, 24,600 gas each |
+| `submitBatch` of burns in windows | 1: 54 ms, 13 requests | 500: 2.1 s, 31 requests, 16,200 gas each |
+| `submitBatch` of other burns | 1: 29 ms, 13 requests | 500: 238 ms, 88 requests, 55,600 gas each |
+| `lookUp` of numbers | 20: 18 ms, 4 requests | 10,000: 201 ms, 13 requests |
+| `cancel` | 1: 19 ms, 9 requests | 150: 49 ms, 9 requests, 28,200 gas each |

@@ -87,7 +87,8 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 			[]mistake{{"= 500", "= 0", "[ashgrove] must be positive"}},
 		},
 	} {
-		manual, err := os.ReadFile("../../docs/" + name + ".md")
+		page := strings.Replace(name, "gateway", "running-a-gateway", 1) + ".md"
+		manual, err := os.ReadFile("../../docs/" + page)
 		must.NoError(t, err)
 		example := string(regexp.MustCompile("(?s)```toml\n(.*?)```").FindSubmatch(manual)[1])
 		load := func(text string) error {
@@ -96,7 +97,7 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 			return service.load(path)
 		}
 		if err := load(example); err != nil {
-			t.Errorf("the example in docs/%s.md: %v", name, err)
+			t.Errorf("the example in docs/%s: %v", page, err)
 		}
 		ops := regexp.MustCompile(`\[ops\]\s+listen += "(127.0.0.1:\d\d)`).FindStringSubmatch(example)[1]
 		for _, m := range append(append(service.own, mistake{ops, "", "ops.listen"}), shared...) {

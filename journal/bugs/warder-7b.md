@@ -14,7 +14,7 @@ The state counts the long-lived batches. An arrival is written without the lock 
 - A row that was hidden before the upgrade had listed it. 47ddc915 gave no row of entries to a batch that needed no sending, and no row of costs to a block without a transaction, and kept no count of either.
   So once the batch is pruned, that database is the same as a sound one in which the row never was. A hidden cost does show as a negative `outside_wei`, unless a top-up in the same period masks it.
 - Both records of an arrival, in the second before it is taken in, with no process alive that had them. Nothing later has read that commit yet, so no later write depends on it, and no ledger follows it.
-  That is a disk which has lost its last second, and [the manual](../../docs/gateway.md#running-a-gateway) says what follows. Its key's spare still stops a repeat.
+  That is a disk which has lost its last second, and [the manual](../../docs/running-a-gateway.md) says what follows. Its key's spare still stops a repeat.
 
 A second reader found both sound, and added the remark on `outside_wei`.
 Another switched off five checks in turn, and saw the test fail each time: those of the books, long-lived batches, events, the index's log and arrivals.

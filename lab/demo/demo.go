@@ -45,6 +45,9 @@ type Tour struct {
 
 // Run follows one transfer of each kind to its end, and then says what to try next.
 func (t Tour) Run(ctx context.Context) error {
+	if err := t.writeEnv(); err != nil {
+		return fmt.Errorf("write the variables for the manuals' examples: %w", err)
+	}
 	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPorts(t.Plan)...)
 	if err != nil {
 		return fmt.Errorf("serve the test wallet: %w", err)
@@ -120,7 +123,7 @@ func (t Tour) run(ctx context.Context, args ...string) error {
 }
 
 func (t Tour) suggest(app string) {
-	names := []string{"APP", app, "PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())}
+	names := []string{"APP", app, "PROGRAM", nearby(t.Trestle), "ENV", nearby(t.envFile()), "MANIFEST", nearby(t.Plan.ManifestFile())}
 	gateway, sponsor := "", ""
 	if t.Plan.Scenario.HasGateway() {
 		sponsor = ", with your own gas or with the gateway's"
@@ -132,7 +135,7 @@ func (t Tour) suggest(app string) {
 
 Or in another terminal, from this folder, try:
 
-  export TRESTLE_CLIENT=CONFIG
+  . ENV    # sets the variables that the manuals use
   PROGRAM deposit 12.50 --ref invoice-1 --wait    # run it twice: it pays once
   PROGRAM deposit 30000 --quote                   # a larger amount waits for more confirmations
   PROGRAM burn 5 --wait --json

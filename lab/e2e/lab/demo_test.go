@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -63,5 +64,34 @@ func TestDemoRunsTwice(t *testing.T) {
 			}
 			return nil
 		})
+		followTheManuals(t, dir)
 	})
+}
+
+// followTheManuals runs each page's first example against the demo, as it is written. Each is safe to repeat.
+func followTheManuals(t *testing.T, demo string) {
+	t.Helper()
+	folder := t.TempDir()
+	must.NoError(t, os.Mkdir(filepath.Join(folder, ".run"), 0o700))
+	must.NoError(t, os.Symlink(demo, filepath.Join(folder, ".run", "demo")))
+	for _, example := range []struct{ page, want string }{
+		{"client.md", "deposits/0/"},
+		{"paying-once.md", "has already paid 10"},
+		{"payrolls.md", "january.results.csv"},
+		{"gateway.md", `"succeeded"`},
+		{"accounts.md", `"account":"acme"`},
+		{"api.md", `"final":true`},
+		{"statements.md", "The bridge's lines equal the token's Transfer events."},
+	} {
+		manual := must.Get(os.ReadFile(filepath.Join(networktest.Root(t), "docs", example.page)))
+		script := string(regexp.MustCompile("(?s)```sh\n(.*?)```").FindSubmatch(manual)[1])
+		networktest.Eventually(t, func() error {
+			shell := networktest.Command(t, networktest.Patience, "bash", "-c", script)
+			shell.Dir, shell.Env = folder, append(shell.Env, "XDG_CACHE_HOME="+filepath.Join(folder, "cache"))
+			if output, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(output), example.want) {
+				return errors.Join(fmt.Errorf("the example in docs/%s gives:\n%s", example.page, output), err)
+			}
+			return nil
+		})
+	}
 }

@@ -1,4 +1,4 @@
-// What the recorder's own questions have cost of a replica's `node_rate`, by the table in docs/api.md. The recorder is one client.
+// What the recorder's own questions have cost of a replica's `node_rate`, by the table in docs/running-the-api.md. The recorder is one client.
 import { index } from './history.mjs'
 import { isReplica, questions } from './readers.mjs'
 

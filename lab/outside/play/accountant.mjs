@@ -1,4 +1,4 @@
-// Asks for statements, filtered lists and exports (docs/statements.md, and "Statements" in docs/gateway.md).
+// Asks for statements, filtered lists and exports (docs/statements.md).
 import { eventually, exchange, pick } from './ask.mjs'
 import { parseCsv } from './csv.mjs'
 import { askReplica } from './questions.mjs'

@@ -125,7 +125,7 @@ func lacks(err error, what string) error {
 	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the index lacks %s; rebuild it as docs/api.md says", what)
+	return fmt.Errorf("the index lacks %s; rebuild it as docs/running-the-api.md says", what)
 }
 
 func (r *records) Ratio(context.Context) (bridge.Ratio, error) { return r.ratioAt(r.delivery.Pos) }

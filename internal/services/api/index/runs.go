@@ -50,7 +50,7 @@ func (e *entry) consumed() Consumed { return Consumed{e.Item, e.outcome, e.refun
 // isListed reports whether lists and the stream show the entry as sent. A refund is shown within its deposit.
 func (e *entry) isListed() bool { return e.table != consumedTable && e.Kind != protocol.Refund }
 
-var errDamaged = errors.New("the index is damaged; rebuild it as docs/api.md says")
+var errDamaged = errors.New("the index is damaged; rebuild it as docs/running-the-api.md says")
 
 const runColumns = "pos, tx, time, lane, number, size, body"
 
