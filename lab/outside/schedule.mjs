@@ -4,9 +4,9 @@ import { availableParallelism } from 'node:os'
 import { setTimeout as sleep } from 'node:timers/promises'
 
 /** What a story uses in each of its phases: cores, and gigabytes of disk. journal/outside-cores.md has the measurements. */
-const LIGHT = { playing: [2.5, 2], draining: [2, 2], judging: [0.5, 0] }
-const HEAVY = { playing: [3.5, 3], draining: [2, 3], judging: [0.5, 0] }
-const SURGE = { playing: [10, 6], draining: [2.5, 6], judging: [0.5, 2] }
+const LIGHT = { playing: [2.5, 2], draining: [2, 2], closing: [1, 2], judging: [0.5, 0] }
+const HEAVY = { playing: [3.5, 3], draining: [2, 3], closing: [1, 3], judging: [0.5, 0] }
+const SURGE = { playing: [10, 6], draining: [2.5, 6], closing: [2, 6], judging: [0.5, 2] }
 
 /** What each story uses, and the minutes that it takes with its judging. */
 const STORIES = {

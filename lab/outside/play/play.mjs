@@ -61,7 +61,7 @@ const LISTS = [
 /**
  * Fills in a record that has its `story` and a list of `troubles`.
  * A story has settings, and steps to take `before` and `during` the traffic, while that is `ending`, and `after` it has. Only `during` is required.
- * The blocks, orders and faults of its `epilogue` are not recorded. `reach` is told when the network begins to drain.
+ * The blocks, orders and faults of its `epilogue` are not recorded. `reach` is told when the network begins to drain, and when the watchers have left.
  */
 export async function play(record, bin, dir, say, reach) {
   const story = { ...DEFAULTS, ...(await import(`../stories/${record.story}.mjs`)).default }
@@ -90,6 +90,7 @@ export async function play(record, bin, dir, say, reach) {
   await step(drain(network))
   watching.abort()
   await watched
+  reach('closing')
   await step(story.after?.(stage))
   if (!record.unblocked) await step(users.collectDebt())
   if (story.keepsBooks) await step(closeBooks(stage))
