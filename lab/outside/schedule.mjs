@@ -11,27 +11,27 @@ const SURGE = { playing: [10, 6], draining: [2.5, 6], closing: [2, 6], judging: 
 /** What each story uses, and the minutes that it takes with its judging. */
 const STORIES = {
   surge: [SURGE, 18],
+  tags: [LIGHT, 15],
+  exodus: [LIGHT, 15],
   peak: [HEAVY, 13],
+  regrowth: [LIGHT, 11],
+  slips: [LIGHT, 11],
+  debts: [LIGHT, 11],
+  move: [LIGHT, 11],
   gateway: [HEAVY, 10],
   fees: [HEAVY, 10],
   outages: [HEAVY, 10],
+  relapse: [LIGHT, 10],
+  theft: [LIGHT, 10],
   partitions: [HEAVY, 9],
   changes: [HEAVY, 9],
+  upheaval: [LIGHT, 9],
   flood: [HEAVY, 8],
+  rivals: [LIGHT, 8],
+  amnesia: [LIGHT, 8],
+  deceit: [LIGHT, 7],
   laggards: [HEAVY, 6],
   payroll: [HEAVY, 6],
-  tags: [LIGHT, 11],
-  regrowth: [LIGHT, 10],
-  exodus: [LIGHT, 8],
-  rivals: [LIGHT, 8],
-  slips: [LIGHT, 8],
-  amnesia: [LIGHT, 7],
-  deceit: [LIGHT, 7],
-  debts: [LIGHT, 7],
-  move: [LIGHT, 7],
-  relapse: [LIGHT, 7],
-  theft: [LIGHT, 10],
-  upheaval: [LIGHT, 7],
   blackout: [LIGHT, 6],
   obstacles: [LIGHT, 6],
   denials: [LIGHT, 5],
@@ -42,10 +42,10 @@ const STORIES = {
 const planOf = (story) => STORIES[story] ?? [LIGHT, 6]
 
 /** A story that takes longer than this has hung. */
-export const limitMs = (story) => 60_000 * (4 + 1.5 * planOf(story)[1])
+export const limitMs = (story) => 60_000 * (5 + 1.5 * planOf(story)[1])
 
 /** All ledgers make their blocks at the same moments, and an answer must not wait behind those. A virtual machine on a crowded host needs more. */
-const HEADROOM = Number(process.env.HEADROOM ?? 1.6)
+const HEADROOM = Number(process.env.HEADROOM ?? 1.5)
 if (!(HEADROOM >= 1)) throw new Error('HEADROOM must be a number, and at least 1')
 
 /** A story begins with its costliest seconds, in which 35 programs start and 3,000 deposits are delivered and looked up. */

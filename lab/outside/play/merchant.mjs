@@ -79,7 +79,9 @@ export class Merchant {
     const connection = { by: api.name, after, asked: Date.now() }
     connections.push(connection)
     // Until the first message there is no place to resume from, so it does not hang up.
-    const signal = AbortSignal.any([this.#following.signal, AbortSignal.timeout(after ? pick([700, 2000, 5000]) : SILENCE_MS)])
+    const hangUp = new AbortController() // Node may collect an `AbortSignal.timeout` that only `AbortSignal.any` refers to, and it then never fires.
+    setTimeout(() => hangUp.abort(), after ? pick([700, 2000, 5000]) : SILENCE_MS)
+    const signal = AbortSignal.any([this.#following.signal, hangUp.signal])
     await timed(async () => {
       const response = await fetch(`${api.url}/v1/events`, { headers: after ? { 'last-event-id': after } : {}, signal })
       connection.status = response.status
