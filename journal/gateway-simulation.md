@@ -139,7 +139,7 @@ The stories with too deep a reorg keep a home ledger for each route, so they hav
 
 **One rule of the judge was narrowed.** With a shared home ledger, 3 of about 35 runs with a broken route stalled. A payout with a text waited on the sound route, since the dead destination may have paid that text.
 That is a limit in the manual, and the price of paying a text once across routes. The old runs never met it, because their clients knew no other route. Such a payment now need not end before the route is mended, and must end afterwards.
-A second reader took customers' orders out of the rule, since a gateway asks no other destination about those, and 36 seeds passed. For the treasury's payouts the wait is the true price of that promise, but the gateway [does not keep the promise](bugs/two-routes-3.md). The wait also [held up other payments](bugs/two-routes-2.md), which this judge cannot see: it demands that they end, and does not time them.
+A second reader took customers' orders out of the rule, since a gateway asks no other destination about those, and 36 seeds passed. For the treasury's payouts the wait is the true price of that promise, but the gateway [did not then keep the promise](bugs/two-routes-3.md). The wait also [held up other payments](bugs/two-routes-2.md), which this judge cannot see: it demands that they end, and does not time them.
 
 ### What a seed costs
 

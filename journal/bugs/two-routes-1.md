@@ -7,7 +7,7 @@ Each route has its own `References` and `Rows`, so only a client compares routes
 
 **The promise is now exact.** A reference or a row pays once on its route, whatever any program does. Besides, no client sends, signs or submits a text or a row that another route's newest block shows as paid, and it refuses if it cannot read that block.
 Both tests failed before. Numbered references are a route's own. A `Sponsor`, and so a gateway, compares signed deposits and not signed burns, since one dead destination would hold up every route's burns.
-All this is of one sender. A gateway has a treasury for each route, so it [pays a text on each](two-routes-3.md).
+All this is of one sender. A gateway has a treasury for each route, and [compares those itself](two-routes-3.md).
 
 ## Why no more can be promised
 

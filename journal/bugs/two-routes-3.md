@@ -1,15 +1,24 @@
-Status: open
-Test: go test ./internal/services/gateway/store -run TestALedgerReferenceIsTakenOnOneRoute
+Status: fixed
+Test: go test ./internal/services/gateway/store ./internal/engine/sending -run 'TestALedgerReferenceIsTakenOnOneRoute|TestACommitFailsIfAnotherRouteHasTaken|TestRoutesThatRace|TestAPlanRefusesATextThatTheSendersOtherAccountHasPaid' && go test -C lab ./e2e -run TestAGatewayPaysALedgerReferenceOnOneRouteOnly
 
-# A gateway pays one `ledger_reference` once on each route
+# A gateway paid one `ledger_reference` once on each route
 
 **Found by** using the real programs. One gateway got the same text, recipient and amount under two keys, for Brindle and for Cedar, and paid both. It did so again when the second came after the first had succeeded.
 
-**Cause.** A text belongs to its sender, and each route must have its own treasury. Cedar's plan does [ask the other routes](two-routes-1.md), but about Cedar's treasury, which pays nothing there. The database compares references within one route.
+**Cause.** A text belongs to its sender, and each route must have its own treasury. Cedar's plan did [ask the other routes](two-routes-1.md), but about Cedar's treasury, which pays nothing there. The database compared references within one route.
 
-So the wait of a payout for a dead destination, and [its cost to others](two-routes-2b.md), today guard only against another program that has used the treasury's key on another route.
+**Fix.** The database judges a request with a text as if it had come for every route, and refuses it as `reference_in_use`. That asks no ledger. Its commit takes the text's hold on each other route, and drops it at once.
+Of two requests at one moment, the later therefore meets the earlier's hold or its payment, and decides again. A text is free to move once its payment has failed or been cancelled.
 
-**A design,** which was not built, since it changes the commit that acknowledges: the holds and the comparison of references span routes, as keys do, which also settles two requests at one moment.
-A pruned or lost payment then needs the plan to ask each other route about that route's own treasury.
+A pruned payment is known only to its ledger, so a plan also asks each other route about that route's own treasury. The database lists those, whichever replica serves them.
+The question goes to the same nodes as before, so a dead destination holds up what it did before: other routes' payouts with texts, and no deposit.
 
-**Until then,** repeat a request under its idempotency key, which pays once on all routes, and keep a text on one route.
+| Also considered | Why not |
+| --- | --- |
+| One table of holds for all routes | Customers' orders would share it, and one customer's number on two routes would make those wait for each other |
+| A permanent row for each text, with its route | It grows for ever, knows no text of 0.3.0, and is lost in a restore, so the ledgers must be asked anyway |
+| Accept both, and let the plans choose | Two plans can each miss the other's choice, unless routes share a lock |
+
+**Cost.** A commit that has texts takes one more round trip, and one for each other route. That was not timed. Other commits make no new query.
+
+**What is left.** A replica asks only the destinations that its file lists. So if separate replicas serve two routes, a payout's text can pay on both once the first has been pruned. That is part of [two-routes-1](two-routes-1.md).

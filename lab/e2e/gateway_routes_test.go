@@ -9,7 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -90,5 +92,35 @@ func TestAGatewayPaysOnOneRouteWhileTheFirstIsDownAndAKeyPaysOnOneRouteOnly(t *t
 	})
 	if spared := must.Get(gateway.Get(w.ctx, arrived.ID)); spared.Reason.Code != "" {
 		t.Errorf("the earlier onward payment has the reason %v", spared.Reason)
+	}
+}
+
+func TestAGatewayPaysALedgerReferenceOnOneRouteOnly(t *testing.T) {
+	s := networktest.Quick()
+	s.Destinations = []scenario.Destination{{Name: "cedar", ChainSettings: s.Brindle}}
+	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite}
+	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	company := must.Get(payments.Open(payments.Config{URLs: w.net.GatewayURLs(), APIKey: w.net.APIKey}))
+	t.Cleanup(company.Close)
+	recipient := common.Address{0x5e}
+	create := func(route, text string) (payments.Payment, error) {
+		return company.Create(w.ctx, text+"-on-"+route, payments.Request{Route: route, Recipient: recipient, Amount: dollar, LedgerReference: text})
+	}
+
+	// Another program pays with the first route's treasury, so only the ledger knows of it, as of a payment that has been pruned.
+	replica := w.net.WithRole(network.Gateway)[0]
+	_, routes, err := must.Get(gateway.LoadConfig(w.net.ConfigFile(replica))).Open("brindle", nil)
+	w.must(err)
+	defer routes[0].Bridge.Close()
+	thaw := w.net.Process(replica.Name).Freeze() // The two would otherwise compete for a nonce.
+	must.Get(routes[0].Bridge.Send(w.ctx, routes[0].Key, sending.Deposit(recipient, dollar, "old")))
+	w.must(thaw())
+	if again := must.Get(company.Wait(w.ctx, must.Get(create("cedar", "old")).ID)); again.Status != payments.Failed || !strings.Contains(again.Reason.Message, "on the route brindle") {
+		t.Errorf("the text that the other treasury has paid is %+v", again.Progress)
+	}
+
+	must.Get(create("cedar", "new"))
+	if _, err := create("brindle", "new"); !errors.Is(err, payments.ReferenceInUse) {
+		t.Errorf("the text that the other route has taken gets %v", err)
 	}
 }

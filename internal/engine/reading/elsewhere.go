@@ -26,6 +26,14 @@ var ErrOtherRoute = errors.New("whether another route has paid the reference")
 // AddElsewhere puts, in the place of each of one sender's texts that is not paid at a view of its source, what it has paid on another route.
 // A text that another route has only cancelled is free here, which is how a payment is moved.
 func (c *Reader) AddElsewhere(ctx context.Context, source *View, claims []Claim) error {
+	return c.AddElsewhereAs(ctx, source, claims, nil)
+}
+
+// Accounts has, by the name of a route, the account from which a sender pays there.
+type Accounts map[string]common.Address
+
+// AddElsewhereAs is AddElsewhere for a sender that has other accounts on other routes. What those have paid counts too.
+func (c *Reader) AddElsewhereAs(ctx context.Context, source *View, claims []Claim, accounts Accounts) error {
 	var texts []Claim
 	var places []int
 	for i, one := range claims {
@@ -36,9 +44,21 @@ func (c *Reader) AddElsewhere(ctx context.Context, source *View, claims []Claim)
 	if len(texts) == 0 {
 		return nil
 	}
-	found, err := AskOtherRoutes(ctx, c, source, func(ctx context.Context, v *View) ([]Claim, error) { return v.paidAmong(ctx, texts) })
+	found, err := AskOtherRoutes(ctx, c, source, func(ctx context.Context, v *View) ([]Claim, error) {
+		paid, err := v.paidAmong(ctx, texts)
+		account, hasOwn := accounts[v.Route]
+		if err != nil || !hasOwn {
+			return paid, err
+		}
+		theirs := slices.Clone(texts)
+		for i := range theirs {
+			theirs[i].Owner = account
+		}
+		theirs, err = v.paidAmong(ctx, theirs)
+		return append(paid, theirs...), err
+	})
 	for _, paid := range slices.Concat(found...) {
-		claims[places[slices.IndexFunc(texts, func(one Claim) bool { return one.OwnRef == paid.OwnRef })]] = paid
+		claims[places[slices.IndexFunc(texts, func(one Claim) bool { return one.Hash == paid.Hash })]] = paid
 	}
 	return err
 }

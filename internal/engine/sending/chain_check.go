@@ -50,6 +50,8 @@ type CheckOptions struct {
 	Reserve protocol.Amount
 	// IsPlan means that the admitted orders are to be added, so they hold their part of a SharedRoom until EndPlan. One plan runs at a time.
 	IsPlan bool
+	// Accounts are the sender's on other routes. A text that one of them has paid is used.
+	Accounts reading.Accounts
 }
 
 // Checked is the result of Check.

@@ -25,8 +25,8 @@ type inquirer struct {
 	took     atomic.Int64 // the duration of the last inquiry, or 0 if that failed
 }
 
-// addElsewhere is Reader.AddElsewhere, which it leaves to run on if that is slower than before. Only one runs at a time.
-func (q *inquirer) addElsewhere(ctx context.Context, c *Client, at *reading.View, claims []reading.Claim) error {
+// addElsewhere is Reader.AddElsewhereAs, which it leaves to run on if that is slower than before. Only one runs at a time.
+func (q *inquirer) addElsewhere(ctx context.Context, c *Client, at *reading.View, claims []reading.Claim, accounts reading.Accounts) error {
 	if !q.isAsking.CompareAndSwap(false, true) {
 		return errOthersSilent
 	}
@@ -35,7 +35,7 @@ func (q *inquirer) addElsewhere(ctx context.Context, c *Client, at *reading.View
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestInquiry)
 		defer cancel()
 		began := time.Now()
-		err := c.AddElsewhere(ctx, at, asked)
+		err := c.AddElsewhereAs(ctx, at, asked, accounts)
 		if q.took.Store(0); err == nil {
 			q.took.Store(int64(time.Since(began)))
 		}

@@ -51,3 +51,19 @@ func TestASlowDestinationHoldsUpNoPlanOfAnotherRoute(t *testing.T) {
 		knownbug.Expect(r.T, "two-routes-2b", "a plan took", found)
 	})
 }
+
+func TestAPlanRefusesATextThatTheSendersOtherAccountHasPaid(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		cedar := must.Get(r.On("cedar"))
+		for _, order := range []Order{Deposit(bob, dollar, "rent"), Burn(bob, dollar, "rent")} {
+			must.Get(r.send(order))
+			chain := cedar.NewChain(sponsor, order.Direction.Source(), reading.LinkHash{})
+			for _, accounts := range []reading.Accounts{{"base": alice.Address()}, {"dune": alice.Address()}} {
+				verdict := must.Get(chain.Check(r.ctx, []Order{order}, CheckOptions{IsPlan: true, Accounts: accounts})).Verdicts[0]
+				if _, hasPaid := accounts["base"]; hasPaid != (verdict.Obstacle == ReferenceUsed) || hasPaid && verdict.Use.Payment.Route != "base" {
+					r.Errorf("with %v, the verdict on %s is %+v", accounts, order.Direction, verdict)
+				}
+			}
+		}
+	})
+}

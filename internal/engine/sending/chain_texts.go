@@ -37,7 +37,7 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 		}
 	}
 	if len(unpaid) > 0 && !isInstant {
-		maps.Copy(verdicts, ch.verdictsElsewhere(ctx, at, unpaid, options.IsPlan))
+		maps.Copy(verdicts, ch.verdictsElsewhere(ctx, at, unpaid, options))
 	}
 	if len(unpaid) == 0 || at.Side != protocol.Ashgrove {
 		return verdicts
@@ -60,17 +60,17 @@ func (ch *Chain) usedTexts(ctx context.Context, at *reading.View, texts map[int]
 }
 
 // verdictsElsewhere returns a verdict for each of some texts that another route has paid, or for all if the nodes cannot tell.
-func (ch *Chain) verdictsElsewhere(ctx context.Context, at *reading.View, texts map[int]reading.Claim, isPlan bool) map[int]Verdict {
+func (ch *Chain) verdictsElsewhere(ctx context.Context, at *reading.View, texts map[int]reading.Claim, options CheckOptions) map[int]Verdict {
 	verdicts, places := map[int]Verdict{}, slices.Sorted(maps.Keys(texts))
 	asked := make([]reading.Claim, len(places))
 	for n, i := range places {
 		asked[n] = texts[i]
 	}
 	var err error
-	if isPlan && at.Side == protocol.Brindle {
-		err = ch.others.addElsewhere(ctx, ch.client, at, asked)
+	if options.IsPlan && at.Side == protocol.Brindle {
+		err = ch.others.addElsewhere(ctx, ch.client, at, asked, options.Accounts)
 	} else {
-		err = ch.client.AddElsewhere(ctx, at, asked)
+		err = ch.client.AddElsewhereAs(ctx, at, asked, options.Accounts)
 	}
 	for n, one := range asked {
 		if one.Payment != nil {

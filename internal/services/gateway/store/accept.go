@@ -16,7 +16,7 @@ import (
 // Accept takes no lock. It decides on a snapshot, and its commit fails if another commit has since changed what it relied on:
 //
 //   - A key has one row of spares, for both of its spellings and all routes.
-//   - A claim has one hold while its payment is an arrival, and after that the payment has a Seq above the snapshot's.
+//   - A claim has one hold while its payment is an arrival, and after that the payment has a Seq above the snapshot's. A ledger reference is a claim on every route.
 //   - A limit is checked again by the statement that adds to its sum.
 //   - A route that goes stale changes the fence of every receipt.
 //
@@ -54,6 +54,8 @@ type candidate struct {
 	was        payment.Fate
 	// isAnswered is false while it has to wait until the queue has an arrival that it depends on.
 	isAnswered bool
+	// heldOn is the route of that arrival, if that is another.
+	heldOn *Store
 }
 
 func (s *Store) candidateOf(one Submission) *candidate {
@@ -143,7 +145,7 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 		c.answer.Payment = signed.presentNew(d.newcomers[place].Payment)
 	}
 	for i, c := range copies {
-		if c.isAnswered {
+		if candidates[i].heldOn = c.heldOn; c.isAnswered {
 			*candidates[i] = *c
 		}
 	}
@@ -154,10 +156,7 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 func (t *session) save(d *decision) {
 	t.saveSpares(d.spares)
 	t.saveRefusals(d.refusalRows)
-	if slices.Sort(d.holds); len(d.holds) > 0 {
-		t.insert("gateway_holds", mapped(d.holds, func(held int64) row { return row{[]int64{held}, []byte{}} }), "")
-		t.exec("INSERT INTO gateway_holds SELECT claim, NULL FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0 AND seq + 0 > $2", d.holds, t.state.Newest.Seq)
-	}
+	t.saveHolds(d)
 	t.saveSpending(dayOf(t.now), d.allowances)
 	t.saveArrival(&d.arrival)
 	t.sign()
@@ -165,10 +164,11 @@ func (t *session) save(d *decision) {
 
 func (t *session) decide(c *candidate, d *decision) error {
 	contested := mapped(c.claim.contested(c.Queue), claim.short)
+	c.heldOn = nil
 	if c.isAnswered = !d.waiting[c.ID] && !d.waiting[c.twin]; c.isAnswered && t.answerRepeat(c, d) {
 		return nil
 	}
-	if !c.isAnswered || slices.ContainsFunc(contested, func(one int64) bool { return d.isHeld[one] }) {
+	if c.heldOn = d.others.holding(c); !c.isAnswered || c.heldOn != nil || slices.ContainsFunc(contested, func(one int64) bool { return d.isHeld[one] }) {
 		c.isAnswered, d.waiting[c.ID] = false, true
 		return nil
 	}
@@ -185,7 +185,7 @@ func (t *session) decide(c *candidate, d *decision) error {
 	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 		c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 	}
-	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, d.claimants), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
+	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, c.claim, d.claimants), d.others.check(c), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
 	if c.answer.Err == nil && !c.isRecalled {
 		c.answer.Err = t.spend(c.Submission, d.allowances)
 	}
@@ -235,8 +235,8 @@ func (t *session) presentNew(p Payment) payments.Payment {
 }
 
 // checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.
-func (t *session) checkClaim(c *candidate, all claimants) error {
-	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
+func (t *session) checkClaim(c *candidate, own claim, all claimants) error {
+	for _, holder := range all.rivalsOf(c.Payment, own) {
 		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was == payment.WasAccepted && isSameOrder(holder, c.Payment)) {
 			if holder.Account != c.Account {
 				return ErrReferenceInUse

@@ -173,9 +173,7 @@ func (t *session) takeIn(found pending) error {
 		t.exec("DELETE FROM gateway_announced WHERE number = $1 AND token = $2", a.number, int64(a.token))
 	}
 	t.insert("gateway_payments", rows, "")
-	if len(holds) > 0 {
-		t.exec("DELETE FROM gateway_holds WHERE claim = ANY($1)", holds)
-	}
+	t.dropHolds(holds)
 	for _, n := range recalled {
 		if err := t.restore(n.Payment, n.was); err != nil {
 			return err

@@ -48,6 +48,26 @@ func (c claim) contested(queue Queue) []claim {
 	return []claim{c}
 }
 
+// queueClaims asks for the payments that have some claims, and for those of the claims that arrivals hold.
+func (t *session) queueClaims(stored *[]Payment, isHeld map[int64]bool, claims []int64) {
+	t.queuePayments(stored, "claim = ANY($1) AND claim <> 0", claims)
+	t.queueSet(isHeld, "SELECT claim FROM gateway_holds WHERE claim = ANY($1)", claims)
+}
+
+// takeHolds makes the commit fail as a race if an arrival has one of some claims, or a payment that is newer than the snapshot.
+func (t *session) takeHolds(claims []int64) {
+	if slices.Sort(claims); len(claims) > 0 {
+		t.insert("gateway_holds", mapped(claims, func(held int64) row { return row{[]int64{held}, []byte{}} }), "")
+		t.exec("INSERT INTO gateway_holds SELECT claim, NULL FROM gateway_payments WHERE claim = ANY($1) AND claim <> 0 AND seq + 0 > $2", claims, t.state.Newest.Seq)
+	}
+}
+
+func (t *session) dropHolds(claims []int64) {
+	if len(claims) > 0 {
+		t.exec("DELETE FROM gateway_holds WHERE claim = ANY($1)", claims)
+	}
+}
+
 // claimants are payments by their claims.
 type claimants map[claim][]Payment
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -83,10 +84,7 @@ func (s *Store) acceptGroup(ctx context.Context, group []*call, err error) {
 		if group = endAnswered(group); len(group) == 0 {
 			return
 		}
-		if slices.ContainsFunc(waiting, func(c *candidate) bool { return !c.isAnswered || c.was != payment.WasAccepted }) {
-			err = s.catchUp(ctx)
-		}
-		if err == nil {
+		if err = s.catchUpFor(ctx, waiting); err == nil {
 			err = s.describeRepeats(ctx, slices.DeleteFunc(waiting, func(c *candidate) bool { return !c.isUndescribed() }))
 		}
 		if err == nil {
@@ -102,6 +100,20 @@ func (s *Store) acceptGroup(ctx context.Context, group []*call, err error) {
 	for _, one := range group {
 		one.done <- err
 	}
+}
+
+// catchUpFor takes in the arrivals that some candidates wait for.
+func (s *Store) catchUpFor(ctx context.Context, candidates []*candidate) error {
+	var done []*Store
+	for _, c := range candidates {
+		if route := cmp.Or(c.heldOn, s); (!c.isAnswered || c.was != payment.WasAccepted) && !slices.Contains(done, route) {
+			if err := route.catchUp(ctx); err != nil {
+				return err
+			}
+			done = append(done, route)
+		}
+	}
+	return nil
 }
 
 // endAnswered returns the other calls.

@@ -15,6 +15,7 @@ type precedents struct {
 	refusals   refusals
 	claimants  claimants
 	isHeld     map[int64]bool // the claims of arrivals
+	others     otherRoutes
 	allowances allowances
 	// ofFirstRoute has the keys that route 0 has yet to give their spares.
 	ofFirstRoute map[int64]bool
@@ -27,7 +28,7 @@ type precedents struct {
 	orphans       lostOrphans
 }
 
-// precedents takes one or two round trips for new keys that have no rivals.
+// precedents takes one or two round trips for new keys that have no rivals, and one more for each route if they have ledger references.
 func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	earlier := &precedents{
 		byID: make(map[ID]newcomer, len(candidates)), stubs: stubs{}, spares: spares{}, refusals: refusals{}, isHeld: map[int64]bool{}, allowances: allowances{},
@@ -47,8 +48,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	t.queueSpending(day, earlier.allowances)
 	t.queueLosses(earlier.losses)
 	if len(claims) > 0 {
-		t.queuePayments(&withClaims, "claim = ANY($1) AND claim <> 0", claims)
-		t.queueSet(earlier.isHeld, "SELECT claim FROM gateway_holds WHERE claim = ANY($1)", claims)
+		t.queueClaims(&withClaims, earlier.isHeld, claims)
 	}
 	if t.store.number != 0 {
 		first.queueState()
@@ -83,6 +83,10 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	}
 	for _, p := range withKeys {
 		earlier.byID[p.ID] = newcomer{Payment: p}
+	}
+	var err error
+	if earlier.others, err = t.otherRoutes(candidates); err != nil {
+		return nil, err
 	}
 	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())
 }

@@ -80,8 +80,12 @@ func (db *DB) view(number int64, route listing) *Store {
 	return &Store{DB: db, number: number, route: route, treasury: route.Treasury, writing: make(chan struct{}, 1), calls: make(chan *call)}
 }
 
+func tokensOf(route protocol.Route) string {
+	return fmt.Sprintf("the tokens %v on chain %d and %v on chain %d", route.Ashgrove.Token, route.Ashgrove.ChainID, route.Brindle.Token, route.Brindle.ChainID)
+}
+
 func (db *DB) viewOf(route protocol.Route, treasury common.Address) *Store {
-	tokens := fmt.Sprintf("the tokens %v on chain %d and %v on chain %d", route.Ashgrove.Token, route.Ashgrove.ChainID, route.Brindle.Token, route.Brindle.ChainID)
+	tokens := tokensOf(route)
 	ledgers, labels := [...]string{route.Home, route.Name}, [...]string{route.Deployment.Name(protocol.Ashgrove), route.Deployment.Name(protocol.Brindle)}
 	s := db.view(0, listing{route.Name, route.IsFirst, treasury, route.Ashgrove.Bridge, tokens, ledgers, labels})
 	s.identity = fmt.Sprintf("the treasury %v, with %s", treasury, tokens)

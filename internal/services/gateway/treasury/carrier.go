@@ -83,9 +83,9 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 	for i, p := range queued {
 		orders[i] = c.orderFor(&p)
 	}
-	options := sending.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
-	if queue == store.Burns {
-		options.Reserve = c.config.Float
+	options, err := c.optionsFor(ctx, queue, orders)
+	if err != nil {
+		return plan, err
 	}
 	checked, err := c.chain.Check(ctx, orders, options)
 	if errors.Is(err, client.ErrRefused) {
@@ -138,6 +138,18 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		}
 	}
 	return plan, nil
+}
+
+func (c *carrier) optionsFor(ctx context.Context, queue store.Queue, orders []client.Order) (options sending.CheckOptions, err error) {
+	options = sending.CheckOptions{Instant: queue == store.Instant, IsPlan: true}
+	if queue == store.Burns {
+		options.Reserve = c.config.Float
+	}
+	// SECURITY: once another route's payment has been pruned, only that route's ledger knows that its treasury has paid the text.
+	if network := c.config.Client.Network; len(network) > 1 && slices.ContainsFunc(orders, func(o client.Order) bool { return o.Reference != "" }) {
+		options.Accounts, err = c.config.Store.Treasuries(ctx, network)
+	}
+	return options, err
 }
 
 func (c *carrier) orderFor(p *store.Payment) client.Order {
