@@ -47,7 +47,7 @@ const MaxCancel = sending.MaxCancel
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
 // A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
-// and will not be made on this one.
+// and will not be made on this one. It does not show whether a filler has paid a fast deposit that a reorg then dropped.
 func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Direction, unwanted ...Reference) (Uses, error) {
 	return c.engine.Cancel(ctx, key, direction, unwanted...)
 }

@@ -21,7 +21,7 @@ The monitor raised no false alarm. The manual's first command named a chain that
 
 ## What was left
 
-- `references` and `cancel` have only a reference, and a fill is found by its order. So they call a dropped deposit's reference unused or cancelled although a filler has paid its recipient.
+- `references` and `cancel` have only a reference, and a fill is found by its order. So they call a dropped deposit's reference unused or cancelled although a filler has paid its recipient: [refill-speed-4](bugs/refill-speed-4.md).
 - A quote does not notice a stalled route, in which fillers stop.
 - The status of a deposit that repaid its filler and was then dropped by a too-deep reorg says that sending it again repays the filler. The clients refuse to send it after the repair. That sentence now says that it holds only if no delivery has repaid the filler yet.
 - An instant payment becomes a deposit even if the treasury has no dollars for one. It then waits for dollars, and not for the float.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-test testALaneCannotBeLeftOutOnceTheCapsHaveRoomForItAgain
+Test: go test -C lab ./sim -count 1 -run '^TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter$'
 
 # Whoever won every slot could have good deposits refunded after the cap had room again
 
@@ -17,3 +17,5 @@ and the lanes take turns ([contracts-8](contracts-8.md)).
 
 **Tried against it.** A second reading ran the test and the removal of each guard. By reading, presenting a lane with a gap or an
 empty run does not get round the rule, which looks at the cursors.
+
+**Since then** the rule and its test have gone with the contracts of version 1. A delivery may leave a lane out, and the test above shows that a rival starves none.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api/index ./internal/services/api -count 1 -run '^Test(ATrueRefundIsNotCalledVoidedBetween|ADebtIsNotShownBetween|NothingThatIsSaidDuringARepair)'
+Test: go test ./internal/services/api/index ./internal/services/api -count 1 -run '^Test(ATrueRefundIsNotCalledVoidedBetween|ADebtIsShownAlikeBetween|NothingThatIsSaidDuringARepair)'
 
 # Between the two ends' repairs, the index called a true refund voided
 

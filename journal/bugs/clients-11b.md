@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestPayoutServiceSkipsOnlyTheOrdersThatItPaid$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestPayoutServicePaysEachReferenceOnce$'
 
 # The payout service skipped orders that it never paid
 
@@ -18,3 +18,5 @@ order that ends as anything but `minted` or `released` is not recorded, and make
 **Tried against it.** The same references with another recipient, which are now refused with exit 1.
 A second reading ran both of the service's tests, and read the record's matching against torn lines and references with quotes. It
 found that an old node could make the service give an order up ([sdk-6](sdk-6.md)).
+
+**Since then** the service pays through the gateway, and keeps no record. The test above gives it the same references in both directions, and for another recipient.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-test testATokenWithALowLimitLetsTheVaultBeHandedOver
+Test: scripts/forge test --match-test 'testAHandoverInPiecesThatIsPausedHalfWayOpensPaused|testNoMoneyMovesAndBothDirectionsGoOn'
 
 # A token with a limit on the size of a transfer could block a handover
 
@@ -27,3 +27,5 @@ The drills of a move pass. A move in several transactions has run only on the le
 A second reading had a stranger continue with random arguments, gas, gifts and a reentrant hook (`testAStrangerCanOnlyFinishAHandover`), and removed each of the 17 guards
 of `handOver` and `backing`, which the tests all caught. The invariants move only in one call. The drills now see `deploy` refuse a waiting predecessor. It found three faults
 outside the contracts: [recovery-36](recovery-36.md), [recovery-37](recovery-37.md) and [recovery-38](recovery-38.md).
+
+**Since then** that test has gone with the contracts of version 1. The tests above show that their handover in pieces still ends, and that a later move transfers no dollars.

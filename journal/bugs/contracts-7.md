@@ -1,5 +1,5 @@
 Status: fixed
-Test: scripts/forge test --match-test testAPlainTransfer
+Test: scripts/forge test --match-test testNoPathPaysAReferenceThatAnyPathHasUsed
 
 # A reference that was sent by a plain `deposit` or `burn` could be paid again
 

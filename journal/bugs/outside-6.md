@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/api -count 1 -run '^Test(OneBadNodeOfThreeChangesNoLookUp|NodesThatHangLeaveTheTrue404)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(OneBadNodeOfThreeChangesNoLookUp|AHashIsNotDeniedWhileTheNodesHang)$'
 
 # With one node of three down, a replica refused a question that fell on a new block, and gave a false reason
 

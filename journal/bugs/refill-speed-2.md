@@ -9,6 +9,6 @@ A filler paid a fast deposit of 55 dollars, and a reorg then dropped it. The for
 
 **Fix.** That client already asks the API about each text, and the answer now lists the text's dropped deposits that have a fill. It costs no further request. The form lists such a payment as delivered, and keeps it open.
 
-**What remains.** A replica knows a dropped deposit only if it read its block, and the SDK asks it only about texts. Without a transport for the destination, a numbered reference is therefore not guarded. The filler's limit bounds that loss.
+**What remains.** A replica knows a dropped deposit only if it read its block, and the SDK asks it only about texts. Without a transport for the destination, a numbered reference is therefore not guarded. The filler's limit bounds that loss, which is part of [refill-speed-3](refill-speed-3.md).
 
 The SDK's quote also counted a dropped deposit that was filled as one that fillers had passed over, since it has no time of sending. It now leaves those out.

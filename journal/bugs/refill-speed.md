@@ -16,7 +16,7 @@ They refuse any fee but the one that was filled, and name it. In Go the question
 | Change the order to the fee that was filled | Anyone can fill any lot, so a stranger would choose the sender's fee |
 
 **What no client can do.** The Vault cannot see the destination, and a reorg leaves it in a state in which the deposit was never made. So it must take the same deposit at any speed, and a sender who calls it directly can always make a filler lose.
-A client also cannot see a fill that is in no block yet, one of a batch with other orders, or one on another route. The sender pays once in each case, and the filler's limit bounds its loss.
+A client also cannot see a fill that is in no block yet, one of a batch with other orders, or one on another route. The sender pays once in each case, and the filler's limit bounds its loss. That is [open](refill-speed-3.md).
 
 **Cost.** A stranger who knows a deposit's reference can have it refused, by first paying its recipient 99% of it. The sender then uses that fee or another reference.
 

@@ -1,4 +1,4 @@
-Status: limit
+Status: fixed
 Test: go test ./internal/engine/sending -run 'TestATextThatIsSignedForOneRoute|TestARowThatAnotherPayerHasPaidOnAnotherRoute'
 
 # One reference could pay on two routes
@@ -8,6 +8,8 @@ Each route has its own `References` and `Rows`, so only a client compares routes
 **The promise is now exact.** A reference or a row pays once on its route, whatever any program does. Besides, no client sends, signs or submits a text or a row that another route's newest block shows as paid, and it refuses if it cannot read that block.
 Both tests failed before. Numbered references are a route's own. A `Sponsor`, and so a gateway, compares signed deposits and not signed burns, since one dead destination would hold up every route's burns.
 All this is of one sender. A gateway has a treasury for each route, and [compares those itself](two-routes-3.md).
+
+What is left is [open](two-routes-1b.md).
 
 ## Why no more can be promised
 

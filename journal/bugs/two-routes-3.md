@@ -21,4 +21,4 @@ The question goes to the same nodes as before, so a dead destination holds up wh
 
 **Cost.** A commit that has texts takes one more round trip, and one for each other route. That was not timed. Other commits make no new query.
 
-**What is left.** A replica asks only the destinations that its file lists. So if separate replicas serve two routes, a payout's text can pay on both once the first has been pruned. That is part of [two-routes-1](two-routes-1.md).
+**What is left.** A replica asks only the destinations that its file lists. So if separate replicas serve two routes, a payout's text can pay on both once the first has been pruned. That is part of [two-routes-1b](two-routes-1b.md).

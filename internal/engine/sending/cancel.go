@@ -19,7 +19,7 @@ const MaxCancel = 150
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
 // A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
-// and will not be made on this one.
+// and will not be made on this one. It does not show whether a filler has paid a fast deposit that a reorg then dropped.
 func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol.Direction, unwanted ...reading.Reference) (reading.Uses, error) {
 	if len(unwanted) == 0 || len(unwanted) > MaxCancel {
 		return reading.Uses{}, reading.Refuse("one call cancels 1 to %d references, not %d", MaxCancel, len(unwanted))
