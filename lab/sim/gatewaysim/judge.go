@@ -101,7 +101,9 @@ type told struct {
 	acknowledgedAt      time.Time
 	refused             *payments.Error
 	// refusedAt is when it first got a refusal that is final for a key.
-	refusedAt             time.Time
+	refusedAt time.Time
+	// isRefusedAfterLoss means that it had been acknowledged before. A backup may then bring its payment back, which must be cancelled.
+	isRefusedAfterLoss    bool
 	mustRepeat, wasListed bool
 
 	end payments.Status
@@ -151,6 +153,7 @@ func (w *world) created(k *key, asked question, payment *payments.Payment, refus
 	}
 	if k.refused = refused; refused.Code != payments.IdempotencyConflict {
 		k.refusedAt = cmp.Or(k.refusedAt, time.Now())
+		k.isRefusedAfterLoss = k.isRefusedAfterLoss || k.id != "" && k.acknowledged != w.losses
 	}
 	w.reached("refused: " + string(refused.Code))
 	w.forgotten(k, asked, refused)
@@ -179,7 +182,7 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 			return later.pushesOut(k) && (k.id != "" || later.offeredAt != k.offeredAt && !later.offeredAt.IsZero())
 		})
 	}
-	if !k.refusedAt.IsZero() && asked.at.After(k.refusedAt) {
+	if !k.refusedAt.IsZero() && asked.at.After(k.refusedAt) && !(k.isRefusedAfterLoss && isCancelled(payment.Progress)) {
 		k.route().fail(endChanged, "%s had been refused as %s, and is now %s", k.name, k.refused.Code, payment.Status)
 	}
 	if k.id != "" && payment.ID != k.id {
@@ -200,6 +203,11 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 	} else if k.end != "" && k.endedIn == w.losses && asked.at.After(k.endedAt) {
 		k.route().fail(endChanged, "%s had ended as %s, and is now %s", k.name, k.end, payment.Status)
 	}
+}
+
+// isCancelled also takes a cancellation that waits for its note, or for its order to expire.
+func isCancelled(p payments.Progress) bool {
+	return p.Status == payments.Cancelled || p.Status == payments.Queued && (p.Reason.Code == "ending" || p.Reason.Code == "cancelling")
 }
 
 // ended judges an end, in an answer or an event.
@@ -236,7 +244,7 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 func (k *key) mayEndAs(end payments.Status) bool {
 	switch p := k.purpose; end {
 	case payments.Cancelled:
-		return k.isUnwanted
+		return k.isUnwanted || k.isRefusedAfterLoss
 	case payments.Refunded:
 		return p.isShunned
 	case payments.Failed:

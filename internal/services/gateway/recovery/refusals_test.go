@@ -8,6 +8,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -86,5 +87,25 @@ func TestARefusalOfTheLastMomentsOutlivesTheDatabase(t *testing.T) {
 		w.refuse(p, "over")
 		p.Kill()
 		must.NoError(w, w.sendAgain(w.TempDir(), "over"))
+	})
+}
+
+// The keys are acknowledged, lost, and refused when they come again. A backup then brings their payments back.
+func TestABackupPaysNoKeyThatWasRefusedLater(t *testing.T) {
+	inWorld(t, func(w world) {
+		_, backup := w.backUpQueued(alike("over"))
+		empty := w.TempDir()
+		db := w.OpenStore(w.T, empty)
+		must.Get(w.recoverWith(db, recovery.Config{OpenLimits: true}))
+		db.Close()
+		p := w.start(empty)
+		w.refuse(p, "over")
+		p.Kill()
+
+		db = w.OpenStore(w.T, backup)
+		must.Get(w.recover(db))
+		db.Close()
+		p = w.start(backup)
+		p.Await(payments.Cancelled, "", alike("over")...)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // SECURITY: a batch's member is followed by its reference alone, so it would take the transfer of an order that has replaced it.
 func (c Config) takeBackOrders(ctx context.Context) error {
 	takeBack := func(p payments.Payment, found store.Finding) error {
-		if p.Sponsored && (found == store.Ended || found == store.Replaced) {
+		if p.Sponsored && (found == store.Ended || found == store.Replaced || found == store.Refused && p.Status == payments.Sending) {
 			return c.Store.Review(ctx, store.KeyID(p), payment.Returned{})
 		}
 		return nil

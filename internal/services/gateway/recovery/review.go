@@ -71,6 +71,10 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", keyOf(p), p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.KeyID(p))
 		}
+		if found == store.Refused { // SECURITY: its caller may have paid by another way.
+			say("cancelled, because its key was refused after an earlier loss: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
+			return c.Store.CancelRecovered(ctx, store.KeyID(p))
+		}
 		if found == store.Doubtful {
 			if isListed {
 				doubted++

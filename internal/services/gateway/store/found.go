@@ -221,6 +221,7 @@ const (
 	Orphaned               // It ended on its destination, and a reorg dropped it from its source.
 	Doubtful               // It is like an orphan whose key is lost.
 	Replaced               // It is an order in a batch, and one that the database lacks has made its transfer.
+	Refused                // Its key was refused, by a database that had lost it.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its KeyID. Two accounts can have the same key.
@@ -239,6 +240,8 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[ID]
 		if err != nil {
 			return nil, err
 		}
+		refused := refusals{}
+		t.queueRefusals(refused, slices.Concat(mapped(stored, Payment.keyPlaces)...))
 		notes, err := notesOf(t, stored...)
 		if err = cmp.Or(err, t.loadSlots(seqsOf(stored)...)); err != nil {
 			return nil, err
@@ -257,6 +260,8 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[ID]
 				findings[p.ID] = KeyUsed
 			} else if findings[p.ID] == NotFound && orphans.doubt(s.route, p) != nil {
 				findings[p.ID] = Doubtful
+			} else if findings[p.ID] == NotFound && refused.hasTold(p) {
+				findings[p.ID] = Refused
 			}
 		}
 		return findings, nil

@@ -101,6 +101,17 @@ func (all refusals) of(c *candidate) (int64, *RefusedError) {
 	return id, all[id]
 }
 
+// keyPlaces returns the IDs under which a refusal of either spelling of its key would be stored.
+func (p Payment) keyPlaces() []int64 {
+	twin := p.respelled().ID
+	return []int64{short(p.ID[:]), short(twin[:])}
+}
+
+// hasTold reports whether a caller may have been told that a payment's key will never be paid.
+func (all refusals) hasTold(p Payment) bool {
+	return slices.ContainsFunc(p.keyPlaces(), func(id int64) bool { return all[id] != nil && all[id].standing == told })
+}
+
 func (all refusals) check(c *candidate) error {
 	if _, refused := all.of(c); refused != nil {
 		return refused
