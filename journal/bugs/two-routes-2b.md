@@ -7,3 +7,6 @@ This is what [two-routes-2](two-routes-2.md) leaves. A destination that is dead 
 Deposits, customers' orders, and a gateway whose payouts have no `ledger_reference` lose nothing.
 
 **A design,** which was not built, since it changes sealing: ask the other destinations before the plan and beside it, as the screening hook is asked. The answer is then a moment older when the batch is sealed.
+
+A smaller one was considered: a plan waits half a second at most, and a late answer is kept for the text's next turn. But that turn is 10 to 60 s later, so the answer is either stale or never used.
+Texts would need a short deferral of their own, and each would be written to the database twice wherever a destination is merely far away.
