@@ -102,10 +102,11 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
 	flying := q.followers[q.queue].inFlight()
-	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.isBusy(flying, blockTime) {
+	head := q.tracker.Head(q.queue.Source())
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.pacedFor(head.MaxGas, blockTime).isBusy(flying, blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
-	room := q.ration.room(q.tracker.Head(q.queue.Source()), q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas, flying.payments)
+	room := q.ration.room(head, q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas, flying.payments)
 	if room == 0 && q.isCutOff(q.queue.Source()) {
 		return q.setWaiting(ctx, forNodes)
 	} else if room == 0 {
@@ -199,7 +200,8 @@ func (q *sealer) noteFitness(asked round) {
 func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
 	newest, blockTime := q.tracker.Pace(q.queue.Source())
 	q.heldSince = cmp.Or(q.heldSince, now)
-	isEarly := q.screening == nil && !q.heldSince.Before(q.cutOff(now, newest, blockTime))
+	cutOff := q.pacedFor(q.tracker.Head(q.queue.Source()).MaxGas, blockTime).cutOff(now, newest, blockTime)
+	isEarly := q.screening == nil && !q.heldSince.Before(cutOff)
 	switch {
 	case q.fresh == nil:
 		queued, err = q.term.Queued(ctx, q.queue, q.most)

@@ -33,6 +33,15 @@ const (
 // since, because a timestamp is rounded down by up to a second.
 var leads = [...]time.Duration{1500 * time.Millisecond, 600 * time.Millisecond}
 
+// pacedFor lengthens the linger where short batches would take over half of a ledger's gas. They would fill a small block long before
+// it is made, and all payments after them would miss it.
+func (p packing) pacedFor(blockGas uint64, blockTime time.Duration) packing {
+	if blockGas > 0 {
+		p.linger = max(p.linger, min(blockTime, maxTimedBlock)/time.Duration(max(blockGas/2/gasOfBatch, 1)))
+	}
+	return p
+}
+
 // cutOff returns the time before which a payment must have come for it to go now in a short batch.
 func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) time.Time {
 	if blockTime < minTimedBlock || blockTime > maxTimedBlock {

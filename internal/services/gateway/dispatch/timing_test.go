@@ -29,3 +29,21 @@ func TestOnlyGasLimitsWhatIsSealedForALedgerThatKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+func TestShortBatchesLeaveHalfOfABlockWhoseTimeIsNotKnown(t *testing.T) {
+	for _, c := range []struct {
+		blockGas        uint64
+		blockTime, want time.Duration
+	}{
+		{3_000_000, time.Hour, 1500 * time.Millisecond},
+		{3_000_000, time.Second, 400 * time.Millisecond},
+		{60_000_000, time.Hour, 400 * time.Millisecond},
+		{100_000, time.Hour, maxTimedBlock},
+		{0, 0, 400 * time.Millisecond},
+	} {
+		now := time.Unix(1_800_000_000, 0)
+		if got := now.Sub(packings[store.Deposits].pacedFor(c.blockGas, c.blockTime).cutOff(now, now, c.blockTime)); got != c.want {
+			t.Errorf("blocks of %d gas, %s apart: a short batch waits %s, want %s", c.blockGas, c.blockTime, got, c.want)
+		}
+	}
+}
