@@ -68,5 +68,29 @@ Ashgrove's blocks have 3,000,000 gas, which is about 110 deposits a second. One 
 | the same, at edc43804 on 14 cores of its own | the same | 0.055 s | **14.05 s, which fails** | |
 
 An even share was a wrong guess: ordinary accounts are uneven too, and the larger ones got 429 before each block. In the first run, the blocks after the first used about 1,660,000 gas.
-Each row is one run. With blocks 12 s apart, a limit of 14 s leaves little slack, and why the later runs came so near to it, and past it, has not been traced.
+Each row is one run.
 The scenario floods only deposits, and sets `max_queue` to 20 s so that it drains soon. No run was made without the bound on what is in flight.
+
+### Where the last two seconds went
+
+The floor is 12.4 s: a payment that just misses the last short batch, which goes 0.6 s before a block, waits for the next block, and the p99 leaves out 0.12 s of that.
+We suspected the shares, but a list of each block's transactions showed that they held. From the third block of traffic on, the flood had seven batches, the others two, and the block 1,650,000 gas.
+
+The first block was the cause. The ledger had made only one, so the gateway knew no block time, and sealed a short batch every 0.4 s. Each took about 110,000 gas for ten payments.
+Thirteen of them filled what the flood had left, and the six after those missed the block. That is 2.4 s of traffic, or 4% of the run. A ledger with no schedule, or a gateway that starts just after a missed slot, does the same.
+
+| Option | Why, or why not |
+| --- | --- |
+| Assume 12 s until the block time is known | It is right for one ledger only |
+| Charge short batches to the accounts' shares | The block is then full just as early, and the same payments miss it |
+| Wait longer with each batch in flight | The wait is longest just before the block, where it costs most |
+| **Space short batches so that they take at most half of the ledger's gas** | Chosen. That is 1.5 s here, and changes no deposit's or burn's wait on blocks of 12,000,000 or more |
+
+The change ran in turn with its parent, 2fc12972, on a quiet machine with 32 cores. The scenario was unchanged, and every payment ended once.
+
+| In three runs | To a block, p99 | The worst account | To be accepted, p99 | Verdict |
+| --- | --- | --- | --- | --- |
+| Before | 14.14, 14.51, 14.53 s | 14.68, 15.04, 15.07 s | 0.021 s | failed three times |
+| After | 12.93, 12.81, 13.13 s | 13.21, 13.17, 13.49 s | 0.021 s | passed three times |
+
+One more run before the change, on shared cores, passed with 13.90 s. What is left above the floor depends on where the first block falls between two short batches, and is at most about 0.7 s.
