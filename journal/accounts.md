@@ -93,4 +93,4 @@ The change ran in turn with its parent, 2fc12972, on a quiet machine with 32 cor
 | Before | 14.14, 14.51, 14.53 s | 14.68, 15.04, 15.07 s | 0.021 s | failed three times |
 | After | 12.93, 12.81, 13.13 s | 13.21, 13.17, 13.49 s | 0.021 s | passed three times |
 
-One more run before the change, on shared cores, passed with 13.90 s. What is left above the floor depends on where the first block falls between two short batches, and is at most about 0.7 s.
+One more run before the change, on shared cores, passed with 13.90 s. What is left above the floor depends on where the first block falls between two short batches, and was at most about 0.7 s.
