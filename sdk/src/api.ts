@@ -4,6 +4,7 @@ import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
 import { aborted, describe, RefusedError, TrestleError, withCode } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
+import { withTimeout } from './plumbing/timeout.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
 export type Schemas = components['schemas']
@@ -104,10 +105,12 @@ export function checkReplicas({ hasReplicas }: Api): void {
   if (!hasReplicas) throw new RefusedError('That needs the API, and the client has no `api`.', { code: 'invalid_config' })
 }
 
-async function fetchWhole(url: string, signal: AbortSignal): Promise<{ response: Response; body: string }> {
-  const streamed = await fetch(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(replicaTimeout)]) })
-  const body = await streamed.text()
-  return { response: new Response(body, streamed), body }
+function fetchWhole(url: string, signal: AbortSignal): Promise<{ response: Response; body: string }> {
+  return withTimeout(replicaTimeout, signal, async (signal) => {
+    const streamed = await fetch(url, { signal })
+    const body = await streamed.text()
+    return { response: new Response(body, streamed), body }
+  })
 }
 
 const isPage = ({ headers }: Response): boolean => headers.get('Content-Type')?.startsWith('text/html') ?? false

@@ -6,6 +6,7 @@ import { isFull, lifetimeOf, offerOf, type Terms } from './model/terms.ts'
 import type { Authorization } from './paying/authorization.ts'
 import { type Abortable, nextTick } from './plumbing/poll.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
+import { withTimeout } from './plumbing/timeout.ts'
 
 /** Every request and reply of the gateway, by its name in the OpenAPI file. */
 export type GatewaySchemas = components['schemas']
@@ -303,18 +304,12 @@ export class Gateway {
 
   /** Turns a lost or a torn answer into a 503. */
   async #fetch(request: Request, { signal, leastTimeout = 0, isDownload }: CallOptions): Promise<Response> {
-    const fetchWhole = async () => {
-      const attempt = new AbortController()
-      const giveUp = () => attempt.abort(new DOMException('The operation was aborted due to timeout', 'TimeoutError'))
-      const timer = setTimeout(giveUp, Math.max(this.#attemptTimeout, leastTimeout))
-      try {
-        const response = await fetch(request, { signal: signal ? AbortSignal.any([signal, attempt.signal]) : attempt.signal })
+    const fetchWhole = () =>
+      withTimeout(Math.max(this.#attemptTimeout, leastTimeout), signal, async (signal) => {
+        const response = await fetch(request, { signal })
         if (!response.ok) return new Response(await response.text(), response)
         return isDownload ? response : Response.json(await response.json())
-      } finally {
-        clearTimeout(timer)
-      }
-    }
+      })
     return this.#turns
       .run(fetchWhole, { signal })
       .catch((error) =>

@@ -1,6 +1,8 @@
 // It needs no network: replicas and nodes are stand-ins for `fetch` and `WebSocket`.
 import assert from 'node:assert/strict'
 import { type TestContext, test } from 'node:test'
+import { setFlagsFromString } from 'node:v8'
+import { runInNewContext } from 'node:vm'
 import * as sdk from '@trestle/sdk'
 import { custom, fallback, type Transport, webSocket, zeroHash } from 'viem'
 import { deployment } from './offline.ts'
@@ -43,6 +45,17 @@ test("only the API's own answer denies a transfer", async (t) => {
     const asked = sdk.getTransfers({ api: sdk.createApi(urls) }, { tx: zeroHash })
     assert.equal(await asked.then(() => 'found').catch(({ code, status }) => `${code} ${status}`), outcome)
   }
+})
+
+test('a replica that hangs is left, though garbage is collected meanwhile', async (t) => {
+  setFlagsFromString('--expose-gc')
+  t.mock.method(globalThis, 'fetch', async (url: string, { signal }: { signal: AbortSignal }) => {
+    if (url.startsWith(`${urls[1]}/`)) return Response.json({ transfers: [], as_of: { behind: false } })
+    setImmediate(runInNewContext('gc'))
+    return new Promise((_, reject) => signal.addEventListener('abort', () => reject(signal.reason)))
+  })
+  const { transfers } = await sdk.getTransfers({ api: sdk.createApi(urls) }, { tx: zeroHash })
+  assert.deepEqual(transfers, [])
 })
 
 test("only the gateway's own answer denies a payment", async (t) => {
