@@ -152,8 +152,8 @@ func TestANodeThatSpoilsEveryReadIsAskedTwiceASecond(t *testing.T) {
 	w := start(t)
 	node := &spoiling{Node: w.nodes[brindle], refuses: true}
 	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], node}, pauseKey, w.monitor.Memory())
-	for i := range time.Duration(100) {
-		if w.monitor.Step(w.Context(), w.now.Add(i*100*time.Millisecond)) == nil {
+	for i := range 100 {
+		if w.monitor.Step(w.Context(), w.now.Add(time.Duration(i)*100*time.Millisecond)) == nil {
 			t.Fatal("a step hid that a ledger cannot be read")
 		}
 	}
