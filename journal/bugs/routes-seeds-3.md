@@ -3,7 +3,7 @@ Test: go test -C lab ./sim -run TestSeedsThatOnceFailed
 
 # More seeds with several routes
 
-Of 3,000 seeds from 2000200000, at 2fc12972, one failed. It lost no money.
+Of 3,000 seeds from 2000200000, at 2fc12972, one failed. Then 10,000 were run from 2000300000, at ca331b77. No failure lost money.
 
 ## 2000202614: a claim reverted behind the same coordinator's later claim
 
@@ -12,3 +12,11 @@ and sent a claim with nonce 18. That one succeeded, and the first reverted with 
 
 A sender cannot know that a node took what it refused, and the judge already accepts a delivery that reverts because the batch ahead of it was lost. It now accepts a claim's revert in the same way,
 only if the same account's claim for the same lane succeeded with the nonce of a transaction that the plan had ahead. The product did not change.
+
+## 2000301226: a flood's refunds needed more blocks than P5 has
+
+The broken route's flood became 84 deposits in one lane of the second route, and its Minter refunded 18 of them. That route's coordinator had drawn `max_entries_in_flight = 2`, the least that is allowed,
+and delivered two of the lane's payouts in every block of 4 s. So the refunds needed 36 s, and the judge allowed 30.
+
+This is [2000103166](routes-seeds-1.md) in the other direction. On a flooded route, the judge now leaves out a block of the Vault's in which the late lane moved by as many entries as may be in flight. Every other block counts as before.
+The default limit is far above this flood. The product did not change.

@@ -51,7 +51,7 @@ type ledger struct {
 	tagged     uint64
 	tagStalled bool
 
-	// isFlooded means that another route has sent it more onward transfers than it may be able to mint within P5.
+	// isFlooded means that another route has sent this one more onward transfers than it may be able to mint or refund within P5.
 	isFlooded bool
 	// mistimed are the blocks since the last delivery in which a batch reverted because of the block's time.
 	mistimed []*block

@@ -151,7 +151,7 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 				next, fits := l.waiting(lane)
 				if !fits || l.status().Paused || consumed < delivered[l.Side][lane] { // A reorg of the destination starts the clock again.
 					*excused = w.ticks
-				} else if since := max(next.finalAt, *excused, start); w.ticks-since > l.patience()+l.timeFlooded(since) {
+				} else if since := max(next.finalAt, *excused, start); w.ticks-since > l.patience()+l.timeFlooded(lane, since) {
 					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, w.ticks-since, l.Side)
 				}
 				if held, fits := l.waiting(2); consumed > delivered[l.Side][lane] && held != nil && !fits {
@@ -163,14 +163,21 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 	}
 }
 
-// timeFlooded is for a Minter to which another route has sent a flood. It returns the time, after a tick, of the blocks whose one
-// delivery had no gas left for another checkpoint. No coordinator with those limits could have put that time to better use.
-func (l *ledger) timeFlooded(since int) (ticks int) {
-	isFull := func(r receipt) bool {
-		return r.tx.signed && r.delivered(l) && r.tx.gas+l.checkpointSize*l.limits.GasPerEntry > l.limits.MaxTxGas
+// timeFlooded is for a route to which another has sent a flood. It returns the time, after a tick, of the blocks that no coordinator with
+// those limits could have put to better use. At the Minter, their one delivery had no gas left for another checkpoint. At the Vault,
+// which pays the flood's refunds, they took as many of the lane's entries as may be in flight.
+func (l *ledger) timeFlooded(lane, since int) (ticks int) {
+	isFull := func(b *block) bool {
+		if l.Side == protocol.Ashgrove {
+			taken := b.books.consumed[lane].Count - l.blocks[b.Parent].books.consumed[lane].Count
+			return taken >= cmp.Or(l.limits.MaxEntriesInFlight, coordinator.DefaultInFlight)
+		}
+		return slices.ContainsFunc(b.receipts, func(r receipt) bool {
+			return r.tx.signed && r.delivered(l) && r.tx.gas+l.checkpointSize*l.limits.GasPerEntry > l.limits.MaxTxGas
+		})
 	}
 	for _, b := range l.history {
-		if l.isFlooded && b.tick > since && slices.ContainsFunc(tip(b.blocks).receipts, isFull) {
+		if l.isFlooded && b.tick > since && isFull(tip(b.blocks)) {
 			ticks += l.blockTicks
 		}
 	}

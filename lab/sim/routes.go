@@ -211,7 +211,9 @@ func (w *world) playBrokenRoute() {
 			l.submit(broken.onwardBurn(5))
 		}
 		for _, route := range w.routes {
-			route.ledgers[protocol.Brindle].isFlooded = route != broken
+			for _, l := range route.ledgers {
+				l.isFlooded = route != broken
+			}
 		}
 	}
 	broken.otherRoute().runPromptly(60, []int{0, 1, 2}, func() { watch.tick(broken) })
