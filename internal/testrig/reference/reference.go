@@ -24,15 +24,15 @@ var update = flag.Bool("update", false, "rewrite the pages in docs/reference")
 func Check(t *testing.T, root, page string, data any) {
 	t.Helper()
 	code := source{root}
-	parsed, err := template.New(page).Funcs(template.FuncMap{
+	parsed, err := template.New(page+".tmpl").Funcs(template.FuncMap{
 		"commands": commands, "operations": code.operations, "settings": code.settings,
 		"constants": code.constants, "sentinels": code.sentinels, "sdkCodes": code.sdkCodes,
-	}).ParseFS(pages, "pages/"+page)
+	}).ParseFS(pages, "pages/"+page+".tmpl")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "<!-- Written by `make reference`, from the code and internal/testrig/reference/pages/%s. Do not edit. -->\n", page)
+	fmt.Fprintf(&text, "<!-- Written by `make reference`, from the code and internal/testrig/reference/pages/%s.tmpl. Do not edit. -->\n", page)
 	if err := parsed.Execute(&text, data); err != nil {
 		t.Fatal(err)
 	}
