@@ -22,7 +22,7 @@ No run failed, and each ended all 252,005 payments once. Every run of ac5efac ac
 Its cores also waited longer for their host in every run, so these runs cannot say how much of either rise is due to the fixes. Neither was traced.
 
 Brindle's rise of 600,000 gas a block is, by calculation, about 400 for each of the 1,500 orders a second. The two bugs' entries predict about 350: 320 for the note, and 33 for the mark in a batch of 500. The difference is within the runs' spread.
-With the 500 of the comparison below, an order costs about 900 gas more than in the long runs, which were not played again. [The docs](../docs/performance.md#for-longer-than-ten-minutes) calculate from that what Brindle's blocks can sustain.
+With the 500 of the comparison below, an order costs about 900 gas more than in the long runs, which were not played again. [The figures](earlier-figures.md#for-longer-than-ten-minutes) calculate from that what Brindle's blocks can sustain.
 
 ## The gateway's fixes up to e0e8e67
 

@@ -3,7 +3,7 @@
 **Problem.** With 60,000,000 gas a block and 16,777,216 a transaction, version 1 held peak with a mint p99 of 8 s and fell behind at twice peak. [Compact contracts](compact-gas.md) and
 [planning by cost](planning-by-cost.md) were meant to carry five times peak, and those entries say what each change gains by itself. These runs ask whether real processes do carry it, and where each mix stops.
 
-[docs/performance.md](../docs/performance.md) has the method, and [runs.csv](../docs/results/runs.csv) every run. Only those figures were kept, and not the reports.
+[Earlier figures](earlier-figures.md#method) has the method, and [runs.csv](../docs/results/runs.csv) every run. Only those figures were kept, and not the reports.
 
 ## The targets
 

@@ -1,6 +1,6 @@
 # The gateway under a lasting load
 
-Five things were slow at 47ddc915. Only the CPU and the last section were timed on a machine of their own. **Every other figure is one run on a machine whose load was 60 to 120 on 32 cores,** so times are rough, and nothing was played for half an hour.
+Five things were slow at 47ddc915. [Later runs](scenarios-at-the-target.md) played the whole scenarios. Only the CPU and the last section were timed on a machine of their own. **Every other figure is one run on a machine whose load was 60 to 120 on 32 cores,** so times are rough, and nothing was played for half an hour.
 
 ## A busy sender
 

@@ -30,7 +30,7 @@ Meanwhile a healthy network paid for all of it, and a balance failed when one of
 
 Nearly all of the gain is the wait for a block, which was half of 12 s on average. The clocks and the links went in the same change, so their share was not timed. The links' cost
 showed in requests: a deposit 12,000 blocks old took 12,015 under a finality tag, and one 21,000 blocks old now takes under 15. Of the 50 ms that remain, 27 are the program's start, and 13 of those are spent parsing the contracts' ABIs.
-`trestle-lab answers` prints the present figures, which are in [docs/performance.md](../docs/performance.md#answers).
+`trestle-lab answers` prints the present figures. [Earlier figures](earlier-figures.md#answers) has a whole run.
 
 **What it costs.** A lone node that was cut off within `max_head_age` now gives an old answer, with its blocks, where the client used to wait and then fail. A lone URL that mixes nodes can give a false one.
 
