@@ -33,6 +33,7 @@ type bookkeeper struct {
 	*company
 	start    time.Time
 	cursors  []string            // of each account's next page
+	newest   []time.Time         // the creation of the last payment that was seen on that page
 	unlisted map[string]*request // by idempotency key, of those that are due
 	due      int                 // how many requests have been put in unlisted
 	open     []*request          // not settled when last read
@@ -67,7 +68,8 @@ type page struct {
 }
 
 func newBookkeeper(c *company, start time.Time) *bookkeeper {
-	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, cursors: make([]string, len(c.replicas.apiKeys))}
+	accounts := len(c.replicas.apiKeys)
+	return &bookkeeper{company: c, start: start, unlisted: map[string]*request{}, cursors: make([]string, accounts), newest: make([]time.Time, accounts)}
 }
 
 // reconcile returns once the ledgers are quiet and every payment is settled. After `patience` ends it reads each
@@ -136,7 +138,7 @@ func (b *bookkeeper) list(ctx context.Context, age time.Duration) error {
 
 func (b *bookkeeper) listAccount(ctx context.Context, account int, age time.Duration) error {
 	query := url.Values{"oldest_first": {"true"}, "limit": {"1000"}, "route": {b.schedule.Scenario.RouteName()}}
-	for {
+	for age == 0 || time.Since(b.newest[account]) >= age { // Reading a page that is still too young would only load the gateway.
 		if b.cursors[account] != "" {
 			query.Set("cursor", b.cursors[account])
 		}
@@ -144,6 +146,9 @@ func (b *bookkeeper) listAccount(ctx context.Context, account int, age time.Dura
 		askedAt := time.Since(b.start)
 		if _, err := b.get(ctx, account, "/v1/payments?"+query.Encode(), &got); err != nil {
 			return err
+		}
+		if count := len(got.Payments); count > 0 {
+			b.newest[account] = got.Payments[count-1].Created
 		}
 		if age > 0 && (got.Next == "" || slices.ContainsFunc(got.Payments, func(p reported) bool { return time.Since(p.Created) < age })) {
 			return nil
@@ -161,6 +166,7 @@ func (b *bookkeeper) listAccount(ctx context.Context, account int, age time.Dura
 		}
 		b.cursors[account] = got.Next
 	}
+	return nil
 }
 
 // lookUpOpen reads the open payments that were last read at least a while ago.
