@@ -24,6 +24,6 @@ It must also take a new key after a refusal, where that manual had it correct th
 
 ## The outside judge's excuse of `refusal_pending`
 
-It is **too wide,** by reading, and has not been narrowed, since no story could be played to check a narrower one. It hides no wrong payment, but it excuses any such answer, with or without a fault.
-Only the client's 100 attempts bound that, which is about ten minutes. Nothing demands that a key which was pending is refused in the end.
-It should have the bound that a cancellation has in `awaitsBrindle`, counted from the key's first pending answer.
+It was **too wide,** by reading. It hid no wrong payment, but it excused any such answer, with or without a fault.
+Only the client's 100 attempts bounded that, which is about ten minutes. Nothing demanded that a key which was pending is refused in the end.
+It now has the bound that a cancellation has in `awaitsBrindle`, counted from the key's first such request, and `pendingRefusalsAreGiven` demands the refusal. A play of `gateway` with 22 pending keys kept both.

@@ -18,8 +18,20 @@ Its host took 0.6 to 1.7 of those cores, so they were nearly always full, and ea
 
 Half of that is the 18 nodes. No story took over 5.2 GB of memory.
 
-[schedule.mjs](../lab/outside/schedule.mjs) counts 2.5 cores for most stories, and 4 for those with more traffic or more readers. `surge` was [measured before](outside-gateway.md) at 10.
-`peak` keeps its allowance, and it and the other stories were not measured. Each gets twice its count, so at most six play at once on 32 cores.
-With these times, and guesses for the other stories, the whole check takes about 50 minutes. That and its load average have not been measured.
+The first schedule counted 2.5 cores for most stories and 4 for the busier ones, and gave each twice that. A whole run then took 43 minutes. Six more plays were sampled every 30 s, on 12 cores that were nearly full:
+
+| Story | Cores under traffic | Minutes, with the judging |
+| --- | --- | --- |
+| `theft` | 2.3 | 10, of which the admin's waits for final blocks are 5.5 |
+| `move` | 2.5, and 0.75 in its wind-down | 9.3 |
+| `repeats` | 2.3 | 4.7 |
+| `gateway` | 3.6 | 11, and 9 once its last cancellations went together |
+| `payroll` | 3 to 5.5 | 3.3 |
+
+Judging takes 1.3 cores, and no promise times it. So [schedule.mjs](../lab/outside/schedule.mjs) counts 2.5 or 3.5 cores under traffic, 10 for `surge` as [measured before](outside-gateway.md), 2 while a network drains, and 1 once the watchers have left.
+The longest stories start first, and 12 s apart, since most late answers were look-ups of the 3,000 mints with which each story begins.
+
+A simulation of that schedule on 32 cores, with guessed times for the stories that were not played, gives 48 minutes if each story gets twice its cores, 44 at 1.8, 39 at 1.6 and 37 at 1.5.
+The check now uses 1.5, which leaves a third of the machine spare. Whether that makes more answers late has not been measured. `HEADROOM=2` is the old margin.
 
 Pinning each story to its cores was built, and dropped without a comparison. What is late is one answer that needs a second of CPU, and shared cores have more to spare for it.

@@ -6,6 +6,34 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**With routes and the new ends, from 2fc12972 on,** stories were played one or two at a time on 12 crowded cores, at load averages of up to 272. No money went astray, and no answer was false.
+
+| Story | Checks kept | Planted lies noticed | What broke, and why |
+| --- | --- | --- | --- |
+| `gateway` | 55 of 56 | 54 of 54 | The judge ([check-22](bugs/check-22.md)) |
+| `theft` | 31 of 32 | 33 of 33 | One true look-up of a delivery took 3.3 s, with 0.6 cores idle ([check-6](bugs/check-6.md)) |
+| `move` | 45 of 45 | 10 of 10 | Nothing |
+| `payroll` | 39 of 39 | 8 of 8 | Nothing |
+| `repeats` | 38 of 38 | 3 of 3 | Nothing |
+| `gateway`, with the mended and the narrowed judge | 57 of 57 | 57 of 57 | Nothing |
+
+One more network played parts of other stories: the simulated raids and rules of `outages`, the drills of `debts`, the contests of `changes`, the errands of `partitions`, and each lie of `deceit` and `rivals`.
+Two look-ups of 3,000 mints took 4 s on full cores, and its own script broke the SDK's concurrent batches. Its merchant never hung up on a stream, which was a fault of the check, and led to [the same one in the SDK](bugs/sdk-timeout.md).
+The other stories were only read against the new interfaces.
+
+These checks changed. Their author is the only one who has read them.
+
+| Check | Change |
+| --- | --- |
+| `rolesAreBounded` | Wider, by design: the guardian may pause, and must be able to |
+| `cancelledIsNeverPaid` | Wider: [check-22](bugs/check-22.md) |
+| `resultsAreTrue` | It knows `paid_by_other`, which is true only if another account had sent the row. `payroll` now runs a copy of its file with another key, no column `payer` and no archive |
+| The count of a deployment's contracts | It includes the modules and the records |
+| `requestsAreAnswered`, `pendingRefusalsAreGiven` | [Narrower](gateway-fixes-used.md#the-outside-judges-excuse-of-refusal_pending), with three new lies |
+
+Two earlier changes had their second reading. The edit of `payroll` in 458abf76 is as strict: each refusal keeps its exit code, and only the flag became a column. But every file named its payer, so nothing tried the ledger's own record of rows, and the new copy does.
+The lie that 815332ce reworded is as strict: its words still match the judge's one excuse, so it is noticed only because the replica must have indexed that mint. The API's other cause, silent nodes, is no longer excused by `node_rate`, which is stricter.
+
 **After 47ddc915.** One whole run at that commit failed 7 of 28 stories. Five were traced: `surge` ([window-1](bugs/window-1.md), [window-2](bugs/window-2.md)), `amnesia` ([amnesia-1](bugs/amnesia-1.md)), `upheaval` ([upheaval-1](bugs/upheaval-1.md)),
 `slips` ([promise-2](bugs/promise-2.md)) and, by reading and simulation, `gateway` ([promise-1](bugs/promise-1.md)). `outages` has a likely cause in promise-2. The late answers of `peak`, and the mint p99 of 30.1 s in `surge`, were not traced.
 

@@ -47,7 +47,7 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 
 | | Promise | Checked by |
 | --- | --- | --- |
-| G1 | A payment that was acknowledged is on disk, and ends once: paid, refunded, owed, or unpaid for a reason that is true. A request that got a 4xx other than 429 moves nothing, and nothing moves without a request | `gateway.acknowledgedEndOnce`, `nothingIsUnrequested` and P1 to P3, in `gateway`, `amnesia` and `surge` |
+| G1 | A payment that was acknowledged is on disk, and ends once: paid, refunded, owed, or unpaid for a reason that is true. A request that got a 4xx other than 429 moves nothing, and nothing moves without a request | `gateway.acknowledgedEndOnce`, `nothingIsUnrequested`, `pendingRefusalsAreGiven` and P1 to P3, in `gateway`, `amnesia` and `surge` |
 | G2 | One idempotency key and body give one payment, at any replica, singly or in a batch, and at the same moment. Another body is a 409, and so is the same order or `ledger_reference` under another key. No limit refuses a stored key | `gateway.keysGiveOnePayment`, and the drills of `gateway`. After the retention: `internal/services/gateway` |
 | G3 | A status is true of the blocks in its `as_of`. `succeeded`, `refunded`, `voided`, `failed` and `cancelled` never change | `gateway.reportsAreTrue` and `endsNeverChange`, for every answer, event and post. `voided`: `internal/services/gateway` |
 | G4 | A payment whose cancellation was confirmed is never paid, and a queued one can be cancelled | `gateway.cancelledIsNeverPaid`, with cancellations that race the batch |
