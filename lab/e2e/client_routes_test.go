@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"trestle.example/trestle/internal/plumbing/must"
@@ -35,6 +37,9 @@ func TestTheCommandsSendFastAndOnwardAndPayATextOnOneRoute(t *testing.T) {
 	thaw = w.net.Process(w.net.On(1).Validators(protocol.Brindle)[0].Name).Freeze()
 	defer func() { must.NoError(t, thaw()) }()
 	w.trestle("deposit", "5", "--ref", "while cedar is down").Expect(0)
+	payroll := filepath.Join(t.TempDir(), "wages.csv")
+	must.NoError(t, os.WriteFile(payroll, []byte("recipient,amount,reference\n"+friend+",1.50,wage\n"), 0o600))
+	w.trestle("pay", payroll, "--dry-run").Expect(0, "unpaid")
 	w.trestle("burn", "5", "--ref", "while cedar is down").Expect(2, "cannot tell", "--this-route-only")
 	w.trestle("balance", friend).Expect(0, "Brindle   7 ", "Cedar     unknown")
 }

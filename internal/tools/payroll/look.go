@@ -151,6 +151,8 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 	var unclean []int
 	for i, row := range rows {
 		order := row.order(payer.Direction)
+		// Routes are compared only in the run's own direction, so that a dead destination holds up no other's deposits.
+		order.ThisRouteOnly = payer.Direction != r.Payer.Direction
 		orders[i] = order
 		for _, order.Reference = range row.otherSpellings() {
 			orders, unclean = append(orders, order), append(unclean, i)
