@@ -23,3 +23,8 @@ func IsDeadEnd(d protocol.Deployment, to common.Address, statuses ...*Status) bo
 		return s != nil && (to == s.Contracts.Governance || to == s.Contracts.References || to == s.Contracts.Slot)
 	})
 }
+
+// IsDeadEndOfAny reports whether any route's file names an address as one of its contracts.
+func IsDeadEndOfAny(network protocol.Network, to common.Address) bool {
+	return slices.ContainsFunc(network, func(route protocol.Route) bool { return IsDeadEnd(route.Deployment, to) })
+}

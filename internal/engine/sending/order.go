@@ -115,7 +115,7 @@ func (o Order) validateIn(network protocol.Network, route protocol.Route) error 
 		return err
 	}
 	for _, account := range o.accounts() {
-		if isDeadEnd(network, account) {
+		if bridge.IsDeadEndOfAny(network, account) {
 			return refuseDeadEnd(account)
 		}
 	}

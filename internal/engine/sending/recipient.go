@@ -60,16 +60,11 @@ func readCollectors(ctx context.Context, source *reading.View, orders []Order) (
 	return isRefused, source.Named(err)
 }
 
-// isDeadEnd reports whether any route's file names an address as one of its contracts.
-func isDeadEnd(network protocol.Network, to common.Address) bool {
-	return slices.ContainsFunc(network, func(route protocol.Route) bool { return bridge.IsDeadEnd(route.Deployment, to) })
-}
-
 // checkSpendable refuses an address that nobody can spend from. A quote may leave an address out.
 func (c *conditions) checkSpendable(to common.Address) error {
 	switch {
 	case to == common.Address{}:
-	case bridge.IsDeadEnd(c.Deployment, to, &c.Outbox, &c.Inbox, c.lastOfAshgrove) || isDeadEnd(c.network, to):
+	case bridge.IsDeadEnd(c.Deployment, to, &c.Outbox, &c.Inbox, c.lastOfAshgrove) || bridge.IsDeadEndOfAny(c.network, to):
 		return refuseDeadEnd(to)
 	case c.deadEnds[to]:
 		return reading.Refuse("%s is a burn address or a contract of a Trestle bridge, so nobody could spend what it got", to)

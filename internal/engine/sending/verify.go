@@ -24,7 +24,7 @@ func CheckOrder(d protocol.Deployment, order Order) error { return reading.Reaso
 
 // CheckRecipientIn is CheckRecipient for the contracts of every route.
 func CheckRecipientIn(network protocol.Network, to common.Address) error {
-	if isDeadEnd(network, to) {
+	if bridge.IsDeadEndOfAny(network, to) {
 		return reading.ReasonOf(refuseDeadEnd(to))
 	}
 	return nil

@@ -42,8 +42,10 @@ func (s *server) deadEnds(ctx context.Context, request *deadEndsRequest) (none D
 	return DeadEnds{slices.DeleteFunc(asked, isLive), s.asOf(tips)}, err
 }
 
+// isOwnDeadEnd needs no node. It knows the contracts of every route in the network.
 func (s *server) isOwnDeadEnd(tips index.Tips, to common.Address) bool {
-	return bridge.IsDeadEnd(s.contracts, to, &tips[protocol.Ashgrove].State.Status, &tips[protocol.Brindle].State.Status)
+	return bridge.IsDeadEndOfAny(s.routes.network, to) ||
+		bridge.IsDeadEnd(s.contracts, to, &tips[protocol.Ashgrove].State.Status, &tips[protocol.Brindle].State.Status)
 }
 
 // findDeadEnds makes one request to each node.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -80,4 +81,18 @@ func TestAQuoteSaysWhetherTwoRoutesAreConnected(t *testing.T) {
 	}
 	r.refuses(onward+"elm", http.StatusUnprocessableEntity, "the routes are brindle, cedar")
 	r.refuses(onward+"brindle", http.StatusUnprocessableEntity, "another route")
+}
+
+// Neither of this route's ledgers shows the contracts of another destination.
+func TestAnotherDestinationsContractsAreDeadEnds(t *testing.T) {
+	r := startReplica(t)
+	far := common.Address{0xfa}
+	r.routes.network = append(r.routes.network, protocol.Route{Name: "cedar", Deployment: protocol.Deployment{Brindle: protocol.End{Token: far}}})
+	r.index()
+	if found := fetch[DeadEnds](r, "/v1/dead-ends?addresses="+alice.Hex()+","+far.Hex()).Addresses; !slices.Equal(found, []common.Address{far}) {
+		t.Errorf("the dead ends are %v", found)
+	}
+	if q := fetch[Quote](r, "/v1/quote?amount=5&direction=deposits&recipient="+far.Hex()); q.Fits || !*q.RecipientRefused {
+		t.Error("a deposit to its token fits")
+	}
 }
