@@ -116,6 +116,10 @@ async function oneTextOnOneRoute() {
   const [account, to] = [wallet(2), stranger()]
   const order = deposit({ to, amount: '5', reference: 'rent' })
   const authorization = await authorize(brindle, { account, order })
+  await assert.rejects(submit(cedar, { account, authorization }), {
+    code: 'invalid_request',
+    message: /signed for the route brindle/,
+  })
   const { source } = await pay(cedar, { account, order })
   await assert.rejects(submit(brindle, { account, authorization }), conflict)
   assert.equal((await submitBatch(brindle, { account, authorizations: [authorization] }))[0]?.error?.code, conflict.code)

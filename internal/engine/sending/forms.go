@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,7 +51,10 @@ func (a Authorization) validateIn(network protocol.Network, route protocol.Route
 	if err := a.Order.validateIn(network, route); err != nil {
 		return err
 	}
+	isFor := func(r protocol.Route) bool { return slices.Contains(r.End(a.Direction.Source()).Ends(), a.Bridge) }
 	switch last, _ := network.Route(a.Onward); {
+	case !isFor(route) && slices.ContainsFunc(network, isFor):
+		return reading.Refuse("the order is signed for the route %s, so submit it there", network[slices.IndexFunc(network, isFor)].Name)
 	case a.IsRow:
 		return errSignedRow
 	case a.Form != Plain && a.Form != Full && a.Form != Packed:

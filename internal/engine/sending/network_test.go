@@ -154,6 +154,15 @@ func TestATextThatIsSignedForOneRouteIsNotPaidOnAnotherToo(t *testing.T) {
 	})
 }
 
+func TestAnOrderThatIsSubmittedOnAnotherRouteIsToldItsOwn(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		cedar, signed := must.Get(r.On("cedar")), r.sign(Deposit(bob, 5*dollar, "rent"))
+		_, err := cedar.Submit(r.ctx, sponsor, signed)
+		r.expectRefusal(err, "is signed for the route base")
+		r.expectRefusal(cedar.SubmitBatch(r.ctx, sponsor, []Authorization{signed})[0].Err, "is signed for the route base")
+	})
+}
+
 func TestARowThatAnotherPayerHasPaidOnAnotherRouteIsRefused(t *testing.T) {
 	goRoutes(t, func(r *routes) {
 		for _, order := range []Order{Deposit(bob, 5*dollar, "wage"), Burn(bob, 5*dollar, "wage")} {

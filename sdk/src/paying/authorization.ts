@@ -13,6 +13,7 @@ import {
 } from 'viem'
 import { minterAbi, minterModulesAbi, vaultAbi, vaultModulesAbi } from '../generated/abi.ts'
 import { toUnits } from '../model/amount.ts'
+import { type Deployment, endsOf } from '../model/deployment.ts'
 import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
 import type { RouteIn } from '../model/network.ts'
 import { asDeposit, type Order, refOfOrder, validate, windowNumberOf } from '../model/order.ts'
@@ -116,6 +117,13 @@ export function validateAuthorization(deployment: RouteIn, authorization: Author
   const [wrong] = Object.entries(checks).find(([, isValid]) => !isValid) ?? []
   if (wrong) throw new RefusedError(`The authorization's \`${wrong}\` is missing or malformed. Make it with authorize().`)
   validate(deployment, order)
+  // SECURITY: it is still valid on its own route, so it must not be called stale, which would have it signed again.
+  const isFor = (route: Deployment): boolean =>
+    endsOf(order.direction === 'deposits' ? route.ashgrove : route.brindle).some(
+      (end) => end.toLowerCase() === String(authorization.bridge).toLowerCase(),
+    )
+  const other = isFor(deployment) ? undefined : deployment.network.routes.find(isFor)
+  if (other) throw new RefusedError(`The order is signed for the route ${other.name}, so submit it there.`)
   if (authorization.form !== undefined && (authorization.form !== 'packed' || !suitsPacking(authorization))) {
     throw new RefusedError("The authorization's `form` does not suit its order. Make it with authorize().")
   }
