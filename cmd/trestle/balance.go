@@ -48,11 +48,11 @@ func balanceCommand() *cobra.Command {
 		}
 		found.Balance, err = w.Balance(ctx, address)
 		if reading.Wait(); err != nil && len(found.Others) > 0 { // The first route's trouble hides no other's balance.
-			return errors.Join(w.result(map[string][]otherBalance{"other_routes": found.Others}, address.String()+"\n"+w.describeOthers(found.Others)), err)
+			return errors.Join(w.result(map[string][]otherBalance{"other_routes": found.Others}, address.String()+"\n"+describeOthers(w.file.Network, found.Others)), err)
 		} else if err != nil {
 			return err
 		}
-		return w.result(found, describeBalance(w.file.Deployment, found.Balance, w.describeOthers(found.Others)))
+		return w.result(found, describeBalance(w.file.Deployment, found.Balance, describeOthers(w.file.Network, found.Others)))
 	})
 }
 
@@ -78,17 +78,17 @@ func (w *wallet) otherBalances(ctx context.Context, address common.Address) []ot
 	return others
 }
 
-func (w *wallet) describeOthers(others []otherBalance) string {
+func describeOthers(network protocol.Network, others []otherBalance) string {
 	var text strings.Builder
 	for _, other := range others {
-		route, _ := w.file.Network.Route(other.Route)
-		switch name := route.Deployment.Name(protocol.Brindle); {
-		case other.Balance == nil:
-			fmt.Fprintf(&text, "  %-8s  unknown: %s\n", name, other.Error)
-		case other.Owed > 0 || other.Worth != nil:
-			fmt.Fprintf(&text, "%s            That route has a debt or is winding down; see --route %s.\n", describeHolding(route.Deployment, protocol.Brindle, other.Brindle), other.Route)
-		default:
-			text.WriteString(describeHolding(route.Deployment, protocol.Brindle, other.Brindle))
+		route, _ := network.Route(other.Route)
+		if other.Balance == nil {
+			fmt.Fprintf(&text, "  %-8s  unknown: %s\n", route.Deployment.Name(protocol.Brindle), other.Error)
+			continue
+		}
+		fmt.Fprintf(&text, "%s, as of its block %d\n", describeHolding(route.Deployment, protocol.Brindle, other.Brindle), other.AsOf.Brindle)
+		if other.Owed > 0 || other.Worth != nil {
+			fmt.Fprintf(&text, "            That route has a debt or is winding down; see --route %s.\n", other.Route)
 		}
 	}
 	return text.String()
@@ -106,7 +106,7 @@ func (w *wallet) whose(args []string) (common.Address, error) {
 }
 
 func describeBalance(d protocol.Deployment, b client.Balance, others string) string {
-	text := b.Address.String() + "\n" + describeHolding(d, protocol.Ashgrove, b.Ashgrove) + describeHolding(d, protocol.Brindle, b.Brindle) + others
+	text := fmt.Sprintf("%s\n%s\n%s\n%s", b.Address, describeHolding(d, protocol.Ashgrove, b.Ashgrove), describeHolding(d, protocol.Brindle, b.Brindle), others)
 	if b.Owed > 0 {
 		text += fmt.Sprintf("  owed      %s %s, which the Escrow keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
 	}
@@ -118,5 +118,5 @@ func describeBalance(d protocol.Deployment, b client.Balance, others string) str
 }
 
 func describeHolding(d protocol.Deployment, side protocol.Side, held client.Holding) string {
-	return fmt.Sprintf("  %-8s  %s %s, and %s coin for gas\n", d.Name(side), held.Tokens, d.TokenName(side), coins(held.CoinWei))
+	return fmt.Sprintf("  %-8s  %s %s, and %s coin for gas", d.Name(side), held.Tokens, d.TokenName(side), coins(held.CoinWei))
 }

@@ -97,6 +97,7 @@ func (text *description) journey(t transfer.Transfer, ledgers [2]string) {
 	case o.Deposit != nil:
 		text.row("second leg", "%s", o.Deposit.ID)
 		text.journey(*o.Deposit, [...]string{ledgers[protocol.Ashgrove], t.To})
+		text.row("as of", "%s block %d and %s block %d, for the second leg", ledgers[protocol.Ashgrove], o.Deposit.AsOf.Ashgrove, t.To, o.Deposit.AsOf.Brindle)
 		return
 	case o.Forwarded != nil:
 		text.row("forwarded", "%s", describeTx(*o.Forwarded))
