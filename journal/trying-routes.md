@@ -1,32 +1,33 @@
-# Routes, onward transfers and fills, tried from the manuals
+# Trying routes
 
-The problem was that several paths had unit tests, and had never run on a network. They were tried by hand on `trestle-lab demo --light`, with two destinations and a filler.
+Somebody who had not written them used routes and onward transfers from the manuals, on 10 January 2027 from 14:35 to 15:05 UTC, at 2fc12972. The network was the demo, with Brindle and Cedar. A third route, Oak, was added on anvil, with fees and small caps.
+Every 5 s, the gateway made an instant payment, a deposit and a payout on Brindle and on Cedar. Undisturbed, those succeeded after about 3 s, 19 s and 19 s. The cores were shared, so the times are rough.
+At the end, the ledgers showed exactly the 872 and 844 dollars that the webhooks had reported for them.
 
 | Tried | Result |
 | --- | --- |
-| An onward transfer with the coordinator dead | `trestle relay` carried both legs with a stranger's key |
-| Its recipient refused after the burn | Refunded on Ashgrove, with exit code 3. The transfer beside it arrived |
-| Its second route paused after the burn | It waited, and arrived after the resume. A burn on the first route took 5 s meanwhile |
-| Its second route retired, or disconnected, after the burn | It waited in the Forwarder. The return after an hour was not waited for |
-| Two reorgs that undid its delivery and its forward | It arrived once |
-| A reorg that dropped a filled deposit, and the same command again | The filler was repaid, and the recipient was paid once |
-| The same, retried without `--fast` | The sender paid 23 once. The recipient got 45.9885, and the filler counted 22.9885 as lost |
-| A paid reference at another speed or fee, and on another route | The first gave the old payment, and the second was refused. The refusal took 14 s, in silence |
-| A filler killed twice, just after fast deposits | Each was filled once. The new process found what was at risk, and the earlier loss, to the last digit |
-| Every service restarted with the first destination dead | The other route took fast and instant payments and burns. The dead one answered 503 |
-| `admin pause` with one destination dead, and with one frozen | The three other ends were paused within 2 s. The fourth was reported and not tried again, so it ran once its ledger was back |
-| A route retired | Deposits under way were minted, and holders left by burns and onward transfers. [The API's quote was wrong](bugs/retired-quote-1.md) |
+| Unknown names in the commands, a payroll, Go, the SDK, the gateway, the API, statements and the web app | Each error listed the known names |
+| One idempotency key on two routes, also 30 races | One payment each, and 409 for the other route |
+| Every contract of both routes as a recipient or a refund address | The commands refused all, and the gateway, the SDK and the web app refused the few that they were given. **The API's quote took the other destination's:** [far-dead-ends-1](bugs/far-dead-ends-1.md) |
+| Onward transfers by a call, a batch, a signed order, the gateway and the web app, and by `relay` with no coordinator | Each arrived once, under one ID. **The text lacked the last ledger's block:** [third-block-1](bugs/third-block-1.md) |
+| A signed order on the wrong route | It was refused, **but the SDK called it stale:** [wrong-route-order-1](bugs/wrong-route-order-1.md) |
+| Onward to a paused, retired, unconnected or capped route, and to a refused recipient | New ones were refused or held. One that was under way arrived when the route reopened, and those behind the caps as they refilled. The gateway's payment to a refused recipient was refunded |
+| 90 onward transfers from Go, while coordinators were killed nine times and Ashgrove had reorgs of two blocks | Each of three recipients got exactly 30 dollars |
+| Brindle halted, and then all its nodes dead while every service restarted | Cedar was ready within 6 s, and its payments took as long as before, but for the restart. Readiness, status and the audit said which route was down |
+| Cedar's nodes frozen, also through a restart | The same for Brindle, **except that no payroll was sent:** [dead-route-payroll-1](bugs/dead-route-payroll-1.md) |
+| A counterfeit on Brindle, and later one on Cedar while the monitor was down | Only that route was paused, within about 2 s of the counterfeit or of the monitor's start. 900 counterfeit dollars went on to Brindle meanwhile, at the cost of Cedar's Escrow alone. The audit's total showed each shortfall. A rebooking, a refill and a resume brought Brindle back |
+| The guardian's pause of all, with Brindle's nodes dead | It paused the three ends that it could reach, named the fourth, and exited 1 |
+| Deploying Oak, restarting the services one at a time, and connecting it | It worked as the manual says. The other routes kept their times during the deployment |
+| Retiring Cedar | Deposits and payrolls were refused. Holders left to Ashgrove and to Brindle |
 
-At the end, `trestle status` and the API agreed on the 12 transfers that were compared and in a block, 18 statements passed `--check`, and the audit found both routes sound.
-The monitor paused nothing. [The admin's advice on blocks](bugs/route-names-1.md) named the wrong ledger.
+The hour after which an onward transfer is paid back was not waited for. The gateway had one replica, on SQLite.
 
-**The retry at another speed** is the loss that a filler accepts when a depositor replaces a deposit. It seemed that no client could prevent it, which was [wrong](bugs/refill-speed.md).
-The explanation said that the filler is repaid "if the deposit is made again", which invited it. It now says that the speed and fee must be the same.
+## What was left
 
-**Names and labels.** One message could say "cedar" and "Cedar". A sentence about a transfer now uses the label for every ledger, and says "the route cedar" where it means the name.
-A label inside `Transfer` was rejected, since it would be lost in JSON or repeat in every row. So the commands and the API put it in as they write, and `Transfer.Explain` alone still gives the last ledger's name.
+- An SDK client that has only a further route's deployment file, and the API's root URL, gets the first route's quotes. Its payment went to the right ledger. It needs the network, or the URL `/routes/NAME`.
+- A payroll of burns waits while any listed destination is down, and has no `--this-route-only`.
+- While the second route is paused or retired, a status says that anyone can send the transfer on. Only `relay` names the obstacle.
+- `references`, `relay` and a conflict's message call an onward transfer's last ledger "chain 7003". The gateway's reasons use its name, and not its label.
+- While the first route's destination is down, `balance` shows the dollars on the home ledger only with another `--route`.
 
-**A test that had been loosened** took anything but 200 from a dead route, even a broken connection. The manual promises 503, and the test asks for that again.
-
-**Since then,** two of these have become tests. `TestARouteIsAddedAndAnotherRetiredUnderLoad` follows the manual while Brindle carries 100 transfers a second each way, with 1 s blocks. Every service is restarted in turn, and the slowest of 13,000 transfers took 4.1 s from its sending.
-`TestAnOnwardTransferIsGivenBackAfterItsHour` moves three anvils' clocks on by the hour, and the coordinator then pays the transfer back. `make demo` also finished its tour on two busy cores, in 95 s.
+The API's quote with `onward` said `fits` for a retired second route. That looked like a bug, but its OpenAPI file says that the quote is the first leg's, and the SDK asks for both.

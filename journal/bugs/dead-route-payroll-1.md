@@ -9,4 +9,4 @@ Test: go test -C lab ./e2e -run TestTheCommandsSendFastAndOnwardAndPayATextOnOne
 
 **Fix.** A run compares routes only in its own direction. Deposits are compared on the home ledger. A payroll of burns still waits for every destination that the client's file lists.
 
-**Test.** It makes a dry run while Cedar is frozen. On the running network, the program before the fix never ended that dry run, and the fixed one took 0.2 s.
+**Test.** It makes a dry run while Cedar is frozen, which never ends without the fix.
