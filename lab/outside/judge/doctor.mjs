@@ -8,6 +8,7 @@ import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import * as falseAnswers from './false-answers.mjs'
+import * as falseMarkets from './false-markets.mjs'
 import * as falseReports from './false-reports.mjs'
 import { finalAt, History, KINDS, sum } from './history.mjs'
 import { judge } from './judge.mjs'
@@ -815,6 +816,9 @@ const LIES = {
       (r) => (r.healths.findLast(({ at }) => at < r.tags.find((tag, i) => tag.at - r.tags[i - 1]?.at > 60_000).at).payouts.health = 'stalled'),
     ],
   ],
+  routes: falseMarkets.ROUTES,
+  fills: falseMarkets.FILLS,
+  accounts: falseMarkets.ACCOUNTS,
   denials: falseAnswers.DENIALS,
   gateway: falseReports.GATEWAY,
   amnesia: falseReports.AMNESIA,

@@ -1,4 +1,5 @@
 // The promises, each with the check that holds a record against it.
+import * as accounts from './accounts.mjs'
 import * as answers from './answers.mjs'
 import * as books from './books.mjs'
 import * as changes from './changes.mjs'
@@ -9,6 +10,7 @@ import * as gateway from './gateway.mjs'
 import { History } from './history.mjs'
 import * as lanes from './lanes.mjs'
 import * as ledgers from './ledgers.mjs'
+import * as market from './market.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
 import * as move from './move.mjs'
@@ -23,6 +25,7 @@ import * as slips from './slips.mjs'
 import * as statuses from './statuses.mjs'
 import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
+import { Trail } from './trail.mjs'
 import * as treasury from './treasury.mjs'
 import * as views from './views.mjs'
 import * as webhooks from './webhooks.mjs'
@@ -153,6 +156,19 @@ const PROMISES = new Map([
   [theft.repairEndsOrders, 'an order that was signed before a repair is refused after it'],
   [theft.voidsAreExplained, 'a voided transfer says who got the money, and in which delivery'],
   [theft.holdIsTold, 'in an incident, every reader says that a lane is held'],
+  [market.runWasWhole, 'the run had each kind of order and of fault that it set out to'],
+  [market.endedOnce, 'P1, P2: each order is sent once on each leg, and pays its recipient once on its last ledger, by a fill or after finality'],
+  [market.balancesAddUp, 'every balance of a sender, a filler and a collector of fees is what the orders make it'],
+  [market.endsAreTrue, 'the SDK and the gateway tell each end once it has come, with the amount and the transaction that paid the recipient'],
+  [market.routesAreApart, "P3: each Escrow backs its own route's supply, and only a route that counterfeits is paused or fails the audit"],
+  [market.healthyRoutesAreOnTime, 'P5 holds on each route, whatever becomes of the others'],
+  [market.fillersKeepTheirLimit, 'a filler never has more than `max_at_risk` unpaid, through restarts, and loses only what a reorg drops for good'],
+  [accounts.keysGiveOnePayment, "an account's idempotency key gives one payment, at any replica and after a failover"],
+  [accounts.accountsAreApart, "an account sees all of its own payments' events, and nothing of another's"],
+  [accounts.limitsAreExact, "an account's limits are exact across replicas and a failover"],
+  [accounts.revokedKeyStaysOut, 'a revoked key is refused within 2 s, and after a failover'],
+  [accounts.feesAreAsQuoted, 'an order pays the treasury the fee of the schedule, and one that offers less is refused'],
+  [accounts.failoverNeedsNobody, 'once the primary is lost for good, payments go on by themselves, and no request waits over 45 s'],
 ])
 
 const ANY_DEPLOYMENT = [
@@ -219,7 +235,12 @@ const COMPANY = [
 ]
 
 /** What is promised in each story of ../stories. */
+const MARKET = [market.runWasWhole, market.endedOnce, market.balancesAddUp, market.endsAreTrue, market.routesAreApart, market.healthyRoutesAreOnTime]
+
 export const STORIES = {
+  routes: [...MARKET, accounts.keysGiveOnePayment],
+  fills: [...MARKET, accounts.keysGiveOnePayment, market.fillersKeepTheirLimit],
+  accounts: [...MARKET, ...Object.values(accounts)],
   outages: [
     ...UNROBBED,
     money.deliveredInTime,
@@ -293,7 +314,7 @@ export const STORIES = {
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */
 export async function judge(record, checks = STORIES[record.story]) {
   if (!record.end.brindle) throw new Error(`the run broke off: ${record.troubles.join('; ')}`)
-  const history = new History(record)
+  const history = record.isMarket ? new Trail(record) : new History(record)
   const verdicts = []
   for (const check of checks) {
     const breaches = []

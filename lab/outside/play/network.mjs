@@ -38,7 +38,7 @@ function withDescendants(pids) {
 }
 
 /** Only the database is more than one process. */
-const pidsOf = ({ name, pid }) => (name === 'gateway-db' ? withDescendants([pid]) : [pid])
+const pidsOf = ({ name, pid }) => (name.startsWith('gateway-db') ? withDescendants([pid]) : [pid])
 
 /** The first process must exist. Its descendants may have ended by themselves. */
 function signal([first, ...descendants], name) {

@@ -4,6 +4,7 @@ import { eventually, read, rpc, timed, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
 import { Faults, seconds } from './faults.mjs'
+import { Market } from './market.mjs'
 import { Network } from './network.mjs'
 import { askAudit } from './questions.mjs'
 import { Sender } from './sender.mjs'
@@ -65,6 +66,7 @@ const LISTS = [
  */
 export async function play(record, bin, dir, say, reach) {
   const story = { ...DEFAULTS, ...(await import(`../stories/${record.story}.mjs`)).default }
+  if (story.isMarket) return Market.play(story, record, bin, dir, say, reach)
   const network = await Network.start(bin, dir, story)
   Object.assign(record, { forms: story.forms, ...openRecord(network) })
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
