@@ -349,6 +349,7 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 		return nil
 	}
 	n.w.reached("reply to a send lost")
+	n.w.oracle.noteLostReply(tx)
 	_ = n.accept(tx)
 	return errUnreachable
 }

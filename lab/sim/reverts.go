@@ -27,6 +27,8 @@ type plan struct {
 	ahead []*transaction
 	// isDistant means that its requests have been taking time, and unsimulated that its node failed a simulation at view.
 	isDistant, unsimulated bool
+	// lostReply means that the node answered the batch's last sending with an error, though it may have taken it.
+	lostReply bool
 	// final is how many entries had become final.
 	final uint64
 	// isByClock means that it had reason to distrust its news, that its last eight heads were evenly spaced, and that a block was
@@ -131,6 +133,14 @@ func (o *oracle) noteLateBatch(l *ledger, in *block, tx *transaction) {
 		if c := o.coordinatorOf(tx); c.starts == p.process {
 			c.byClockUntil = in.Number + blocks
 		}
+	}
+}
+
+// noteLostReply takes a transaction of which its sender cannot know whether the node has it.
+func (o *oracle) noteLostReply(tx *transaction) {
+	if p, isPlanned := o.plans[tx.hash]; isPlanned {
+		p.lostReply = true
+		o.plans[tx.hash] = p
 	}
 }
 
@@ -282,8 +292,8 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) changes {
 				break
 			}
 			// A claim that a node took, though it answered with an error, stays behind whatever replaces the batch ahead of it.
-			replacedAhead := slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return tx.nonce == r.tx.nonce && tx.hash != r.tx.hash })
-			if r.Err == nil && r.tx.isClaim() && (r.tx.from != batch.from || batch.isClaim() && replacedAhead) {
+			replacedAhead := slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return tx.nonce == r.tx.nonce && !bytes.Equal(tx.data, r.tx.data) })
+			if r.Err == nil && r.tx.isClaim() && (r.tx.from != batch.from || batch.isClaim() && p.lostReply && replacedAhead) {
 				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.claimedLane() == batch.claimedLane()
 			}
 			if !r.delivered(l) {

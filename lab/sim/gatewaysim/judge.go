@@ -1,7 +1,6 @@
 package gatewaysim
 
 import (
-	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -102,8 +101,8 @@ type told struct {
 	refused             *payments.Error
 	// refusedAt is when it first got a refusal that is final for a key.
 	refusedAt time.Time
-	// isRefusedAfterLoss means that it had been acknowledged before. A backup may then bring its payment back, which must be cancelled.
-	isRefusedAfterLoss    bool
+	// refusedIn is the number of losses before that refusal, if it had been acknowledged before one of them. Otherwise it is zero.
+	refusedIn             int
 	mustRepeat, wasListed bool
 
 	end payments.Status
@@ -151,9 +150,10 @@ func (w *world) created(k *key, asked question, payment *payments.Payment, refus
 	if k.refused == nil {
 		w.logf("%s is refused: %s: %v", k.name, refused.Code, refused)
 	}
-	if k.refused = refused; refused.Code != payments.IdempotencyConflict {
-		k.refusedAt = cmp.Or(k.refusedAt, time.Now())
-		k.isRefusedAfterLoss = k.isRefusedAfterLoss || k.id != "" && k.acknowledged != w.losses
+	if k.refused = refused; refused.Code != payments.IdempotencyConflict && k.refusedAt.IsZero() {
+		if k.refusedAt = time.Now(); k.id != "" && k.acknowledged != w.losses {
+			k.refusedIn = max(asked.losses, k.acknowledged+1)
+		}
 	}
 	w.reached("refused: " + string(refused.Code))
 	w.forgotten(k, asked, refused)
@@ -182,7 +182,7 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 			return later.pushesOut(k) && (k.id != "" || later.offeredAt != k.offeredAt && !later.offeredAt.IsZero())
 		})
 	}
-	if !k.refusedAt.IsZero() && asked.at.After(k.refusedAt) && !(k.isRefusedAfterLoss && isCancelled(payment.Progress)) {
+	if !k.refusedAt.IsZero() && asked.at.After(k.refusedAt) && !(w.mayHaveRestored(k) && isCancelled(payment.Progress)) {
 		k.route().fail(endChanged, "%s had been refused as %s, and is now %s", k.name, k.refused.Code, payment.Status)
 	}
 	if k.id != "" && payment.ID != k.id {
@@ -204,6 +204,9 @@ func (w *world) shown(k *key, asked question, payment payments.Payment) {
 		k.route().fail(endChanged, "%s had ended as %s, and is now %s", k.name, k.end, payment.Status)
 	}
 }
+
+// mayHaveRestored reports whether a backup may have brought back a payment that was lost and then refused. It must be cancelled.
+func (w *world) mayHaveRestored(k *key) bool { return k.refusedIn > 0 && w.losses > k.refusedIn }
 
 // isCancelled also takes a cancellation that waits for its note, or for its order to expire.
 func isCancelled(p payments.Progress) bool {
@@ -235,7 +238,7 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 	if k.isEndedUnpaid() {
 		k.route().submitByStranger(k) // The ledger must refuse it.
 	}
-	if !k.hasSucceeded() && !k.mayEndAs(k.end) {
+	if !k.hasSucceeded() && !k.mayEndAs(k.end) && (k.end != payments.Cancelled || !w.mayHaveRestored(k)) {
 		k.route().fail(notPaid, "%s, which is %s, has ended as %s %+v", k.name, k.describe(), k.end, payment.Reason)
 	}
 }
@@ -244,7 +247,7 @@ func (w *world) ended(k *key, asked question, payment payments.Payment) {
 func (k *key) mayEndAs(end payments.Status) bool {
 	switch p := k.purpose; end {
 	case payments.Cancelled:
-		return k.isUnwanted || k.isRefusedAfterLoss
+		return k.isUnwanted
 	case payments.Refunded:
 		return p.isShunned
 	case payments.Failed:
