@@ -30,7 +30,9 @@ async function plot(stage) {
   await faults.copy(network.named('gateway-1'))
   await Promise.all([seconds(8).then(reorgs), ...LEDGERS.map((ledger) => faults.strikeLeader('kill', ledger, 7)), seconds(16)])
   await Promise.all([lose(stage, 'restore'), seconds(18).then(reorgs)])
-  await seconds(15)
+  // Those found the gateway in its recovery, with nothing to drop.
+  const dropBurns = () => faults.reorg('brindle', { depth: 2, drop_share: 0.8 })
+  await Promise.all([seconds(10).then(reorgs), seconds(6).then(dropBurns), seconds(14).then(dropBurns), seconds(18).then(dropBurns), seconds(22)])
   users.largeShare = 0
   await lose(stage, 'wipe')
   await seconds(10)
