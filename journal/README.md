@@ -33,6 +33,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [books-and-debts](books-and-debts.md) | The books are derived from existing sums, each debt has a position in its creditor's line, and a wind-down pays at a fixed ratio. |
 | [rationed-slot](rationed-slot.md) | Anyone may make a full delivery, short ones are rationed, and listed coordinators reserve turns. Against a rival, turns give a p99 of 7 s in place of over 66 s. |
 | [compact-gas](compact-gas.md) | A batched deposit takes 1,091 gas, a mint 8,481, a release 481 and a signed burn 16,276. |
+| [gas-against-0.1.0](gas-against-0.1.0.md) | The gas of each step, against release 0.1.0. |
+| [lane-shares](lane-shares.md) | One change of the ends, with shares, claims and a greatest lifetime, fixed five bugs. |
 | [issuers-token](issuers-token.md) | Minting Circle's token needed no change to the contracts or the coordinator. A mint takes 18,304 gas, or 35,405 to a new holder. |
 | [contract-gas](contract-gas.md) | Version 1 met its gas limits with only 48 gas to spare on a burn. The order of function selectors mattered. |
 | [batches](batches.md) | In version 1, paying each recipient once a delivery was the largest step from 48,370,000 to 28,220,000 gas a block at peak. |
@@ -189,6 +191,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [step-costs](step-costs.md) | Lists the round trips, bytes and memory of each step, with their bounds. A signer makes no request before it signs a new head. |
 | [next-cliff](next-cliff.md) | A missing log could give a wrong answer, so `Delivered` now marks what it did not credit. Lists the costs that still grew. |
 | [where-the-time-goes](where-the-time-goes.md) | At five times peak the bridge's processes mostly wait. Mints take 10.1 s against a limit of 9, which the rule of one delivery a block sets. |
+| [scenarios-at-the-target](scenarios-at-the-target.md) | Which of the target's scenarios pass unchanged, and why half an hour over three routes does not on 14 cores. |
+| [earlier-figures](earlier-figures.md) | The runs and comparisons behind earlier releases' figures. |
 
 ## The lab
 
@@ -230,11 +234,13 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [recorded-runs](recorded-runs.md) | Under kills, lag, reorgs and stalls no answer was wrong and no event was lost. Under tight caps, one answer about health was wrong. |
 | [last-searches](last-searches.md) | All 50 chaos runs passed. Eight of 25,000 seeds failed: seven by a reverted batch, and one by a false alarm. |
 | [fault-scripts](fault-scripts.md) | The results of the scripts that show known faults. |
+| [outside-cores](outside-cores.md) | The cores that each story of the outside check uses. |
 | [gateway-on-two-routes](gateway-on-two-routes.md) | An independent test of the gateway found a recovery that mixed up two accounts, which is fixed, and a lost key that can pay on two routes. |
-| [trying-routes](trying-routes.md) | Routes, onward transfers and fills were tried from the manuals, and nobody but a filler lost money. |
+| [trying-routes](trying-routes.md) | Routes and onward transfers were used and broken twice. The second trial found a hang and several wrong answers, and no lost money. |
 | [trying-fast-deposits](trying-fast-deposits.md) | Half an hour of fast deposits found a double payment in the web app, and wrong quotes. |
 | [partners-trial](partners-trial.md) | Half an hour as a company and its partners found three ways past the wall between accounts. |
 | [gateway-fixes-used](gateway-fixes-used.md) | The gateway's last fixes on the real programs, and what they left. |
+| [following-the-manuals](following-the-manuals.md) | A first reader did five tasks on the demo from the manuals alone. Only the webhook failed as written. Each stumble has its rewrite. |
 
 ## Fixes and changed tests
 
@@ -248,6 +254,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [changed-checks-reading](changed-checks-reading.md) | Four tests of reading from nodes had been lost, and were restored. The signer and the monitor lost no check. |
 | [changed-checks-sending](changed-checks-sending.md) | Eight tests of sending had lost cases, which are back. The reading also found six bugs. |
 | [changed-checks-api](changed-checks-api.md) | Of 63 changed tests of the API, five groups had lost cases, which are back. |
+| [changed-checks-after-failures](changed-checks-after-failures.md) | A second reading of the checks that were changed after a failure. |
 | [changed-checks-sdk](changed-checks-sdk.md) | Reading about 45 changed scenes found seven bugs, and six gaps in the outside check were closed. |
 | [changed-checks-since-530cbd75](changed-checks-since-530cbd75.md) | Lists the tests that the later fixes changed, with those that are too wide or have had no second reading. |
 | [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |
