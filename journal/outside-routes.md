@@ -22,8 +22,10 @@ All were on 12 shared cores, at load averages of about 100, with the programs of
 | `fills` | 442 | 6 of 8 | 12 of 18 | The story was wrong in two ways: see below |
 | `routes` | 726 | 7 of 7 | 20 of 20 | Its reorg dropped only 3 transactions, so a later run could have had none. It is now deeper and drops more |
 | `fills` | 492 | 6 of 8 | 18 of 18 | The wallets did not retry: see below |
-| `routes` | 734 | 7 of 7 | 20 of 20 | The monitor paused Dune before the counterfeiter's burn was in a block |
+| `routes` | 734 | 7 of 7 | 20 of 20 | The monitor paused Dune before the counterfeiter's burn was in a block. The monitor is now frozen until that burn is released |
 | `fills` | 505 | 8 of 8 | 18 of 18 | 421 fills, of which 20 were abandoned and never repaid. Both fillers reached their limits |
+| `accounts` | 1,208 | 12 of 12 | 24 of 24 | The longest wait was 25.4 s |
+| `routes` | 747 | 7 of 7 | 20 of 20 | 334 were onward. The counterfeiter was paid from Dune's Escrow alone, and the other routes' p99 was 8 s |
 
 ## What failed
 

@@ -86,8 +86,7 @@ export function routesAreApart(t, broke) {
       if (sum(pauses) || audit.code !== 0) broke(`${route} is honest, and`, { pauses, audit })
     }
   }
-  const burn = t.counterfeit ? `, and the counterfeit's burn was ${t.counterfeit.refusal ?? 'sent'}` : ''
-  return `${Object.keys(t.routes).length} routes${burn}`
+  return `${Object.keys(t.routes).length} routes`
 }
 
 /** It times the last leg of each order that the bridge paid. A route whose destination halts has no limit. */

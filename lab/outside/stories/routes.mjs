@@ -1,11 +1,11 @@
 // Wallets and a gateway pay between Ashgrove and three destinations, in every direction, while services are killed and wiped.
-// Dune halts for 40 s, with onward transfers under way to it and from it. Later it counterfeits, and the counterfeiter burns.
+// Dune halts for 40 s, with onward transfers under way to it and from it. Later it counterfeits, and the counterfeiter redeems its tokens.
 import { burn, send } from '@trestle/sdk'
 import { concat, keccak256, pad, toHex } from 'viem'
 import { eventually, pick, view } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
 import { HOME } from '../play/market.mjs'
-import { Caller, fund, payByWallet } from '../play/shoppers.mjs'
+import { Caller, fund, insist, payByWallet } from '../play/shoppers.mjs'
 import { UNIT } from '../play/wire.mjs'
 
 const ROUTES = ['brindle', 'cedar', 'dune']
@@ -37,17 +37,20 @@ async function haltDune({ faults }) {
   ])
 }
 
-/** The burn is sent at once, and the monitor may still be first. */
-async function counterfeit({ network, record, sdk, tokens, wallets }) {
-  const [account, amount] = [wallets[WALLETS], 200_000]
+/** The monitor is frozen until the counterfeiter has been paid from Dune's Escrow. */
+async function counterfeit({ network, faults, record, sdk, tokens, wallets }) {
+  const [account, amount] = [wallets[WALLETS], 20_000]
   const slots = [keccak256(concat([pad(account.address), BALANCES])), SUPPLY]
-  record.counterfeit = { route: 'dune', holder: account.address.toLowerCase(), at: Date.now() }
-  const node = await network.leader('dune')
-  await network.control(node, '/counterfeit', { token: tokens.dune, holder: account.address, slots, amount: amount * UNIT, key: 'once' }, 30_000)
-  await eventually('the counterfeit', async () => (await view(node, tokens.dune, 'balanceOf', [account.address])) > amount * UNIT)
-  const order = burn({ to: account.address, amount: String(amount), reference: 'counterfeit' })
-  await send(sdk.dune, { account, order, signal: AbortSignal.timeout(20_000) }).catch(({ code }) => Object.assign(record.counterfeit, { refusal: code }))
-  await seconds(20)
+  const balanceOn = async (ledger) => view(await network.leader(ledger), tokens[ledger], 'balanceOf', [account.address])
+  record.counterfeit = { route: 'dune', holder: account.address.toLowerCase() }
+  await faults.strike('freeze', 'monitor', async () => {
+    const [order, before] = [{ token: tokens.dune, holder: account.address, slots, amount: amount * UNIT, key: 'once' }, await balanceOn(HOME)]
+    await network.control(await network.leader('dune'), '/counterfeit', order, 30_000)
+    await eventually('the counterfeit', async () => (await balanceOn('dune')) > amount * UNIT)
+    await insist(send, sdk.dune, { account, order: burn({ to: account.address, amount: String(amount), reference: 'counterfeit' }) })
+    await eventually("the counterfeit's release", async () => (await balanceOn(HOME)) > before)
+  })
+  await seconds(15)
 }
 
 export default {
