@@ -236,7 +236,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [fault-scripts](fault-scripts.md) | The results of the scripts that show known faults. |
 | [outside-cores](outside-cores.md) | The cores that each story of the outside check uses. |
 | [gateway-on-two-routes](gateway-on-two-routes.md) | An independent test of the gateway found a recovery that mixed up two accounts, which is fixed, and a lost key that can pay on two routes. |
-| [trying-routes](trying-routes.md) | Routes and onward transfers were used and broken twice. The second trial found a hang and several wrong answers, and no lost money. |
+| [trying-routes-first](trying-routes-first.md) | Routes, onward transfers and fills were tried from the manuals, and nobody but a filler lost money. |
+| [trying-routes](trying-routes.md) | A full half hour of routes and onward transfers found a hang and several wrong answers, and no lost money. |
 | [trying-fast-deposits](trying-fast-deposits.md) | Half an hour of fast deposits found a double payment in the web app, and wrong quotes. |
 | [partners-trial](partners-trial.md) | Half an hour as a company and its partners found three ways past the wall between accounts. |
 | [gateway-fixes-used](gateway-fixes-used.md) | The gateway's last fixes on the real programs, and what they left. |
