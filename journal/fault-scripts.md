@@ -57,3 +57,17 @@ Each ran once, one at a time, at a load of 45 to 100, with no control. The first
 | gate-11 | It waits for 410 in place of 404, and repeats the reference under a new key | The old key is now answered without the ledger, so only a new one reaches the pruned logs |
 
 ops-6 broke because the folder that it ran in was no git repository. Not run: stress-1 to -4, record-1 to -3 and guard-5, which need load; guard-6 and ops-4, which broke at 47ddc915 too; and the rest of attest, check, deliver, govern and read, for lack of time.
+
+## Those that had been left out
+
+Each ran once, as it stands, at 2fc12972, one at a time, at a load of 60 to 140, with no control. That commit is before the fixes of [two-routes-3](bugs/two-routes-3.md) and [refused-restored](bugs/refused-restored.md). No fault showed.
+
+| Scripts | Exit | Seen |
+| --- | --- | --- |
+| record-1 to -3 | 0 | In record-2 the p99 from finality to release was 13 s |
+| attest-5, -7 and -8, check-3, govern-1, guard-5, ops-6 | 0 | |
+| read-1 to -5, deliver-1 to -3 | 0 | |
+| ops-4 | **2** | It waits for a payment whose only record it has deleted, as [its entry](bugs/ops-4.md) explains. No adapted copy ran |
+| guard-6 | **2** | It waits for a second replica to start, which [its entry](bugs/guard-6.md) has as refused. No adapted copy ran |
+
+Not run again, for lack of time: read-6 to -10, deliver-4 to -7, check-7, govern-2 and -3, and attest-1, -2 and -6. The stress scripts need a quiet machine.
