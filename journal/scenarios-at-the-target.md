@@ -10,6 +10,9 @@ One run's drain, which takes about two cores, overlapped the next one's traffic.
 | `routes-half-hour`, without the change to short batches | **failed**, and was ended | | | up to 2 s | | | |
 | `many-updates` | passed | 19.32 s | 24.11 s | | | 205.46 s | 23.75 s |
 | `lost-primary` | passed | 10.08 s | 13.13 s | 28.21 s at most | 12.39 s | 192.05 s | 35.75 s |
+| `fork-day` | passed | 16.07 s | 12.03 s | 53 ms | 17.47 s | 191.78 s | 16.06 s |
+| `gateway-failover` | **failed** on mints | **66.87 s** | 14.06 s | 14.23 s at most | 31.97 s | 202.56 s | 28.42 s |
+| `busy-senders` | passed | 3.11 s | 12.07 s | 39 ms | 12.35 s | 191.36 s | 16.12 s |
 
 [Accounts](accounts.md#where-the-last-two-seconds-went) has `account-flood`.
 
@@ -37,6 +40,30 @@ No ledger's blocks were over 28% full on average, so every base fee fell. [By ga
 | The leading replica lists payments for the lab, which read each account's first page every 5 s until it was old enough | 15% and 7%, in two profiles | The lab now waits until the page can be old enough |
 | It sends 100 accounts' webhooks | 7 to 10% | Nothing |
 | Its collector | 10%, and 7% in assists | Nothing |
-| A validator of Brindle decodes old blocks' logs, since it caches 16 blocks and a release follows its burn by up to 30 | 32% | Nothing. A larger cache is the next thing to try, but the nodes' memory is already the larger problem |
+| A validator of Brindle decodes old blocks' logs, probably since it caches 16 blocks and a release follows its burn by up to 30 | 32% | Nothing. A larger cache is the next thing to try, but the nodes' memory is already the larger problem |
 
 Sealing a plan of signed burns took 1.4 s on average, and a queue seals one plan of at most 2,000 at a time. That is why the burns fell behind first. One replica also took all three leases at the start, and nothing spreads them.
+
+## Five times peak through the gateway
+
+`gateway-failover` ended all 1,259,263 payments once, but its mint p99 was 64.88 s against 30 s. From the third minute, under one of the 14 cores was idle in most minutes, and the nodes took 8.9 of them.
+Brindle's Minter can take about 1,900 mints a block, so the floor is that of `five-peaks`, 10 s. In the last minute of traffic the coordinator delivered about 1,050 a second, and its log has sends that too few validators answered in time.
+Of a validator's CPU, 22% went on calls, 15% on estimates, 10% on importing blocks and 8% on logs. Nothing was changed.
+
+## The gateway against 0.3.0
+
+47ddc915 and d8ad2a7b played a **copy** of `gateway` in turn on a quiet machine with 32 AMD EPYC cores. It had 60 s of traffic, 500,000 users, confirmations of 2, 3 and 4, and a new seed for each pair. All six runs passed.
+
+| Seeds 94101 to 94103 | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Acknowledged, p99 in ms | 62, 46, 55 | 31, 31, 32 |
+| To a block, p99 in s | 12.34, 12.37, 12.36 | 12.36, 12.33, 12.30 |
+| Mint p50, and p99, in s | 5.0; 10.19, 10.12, 10.10 | 4.1; 10.05, 10.10, 10.10 |
+| Release p50, and p99, in s | 5.97, 5.97, 6.87; 11.95, 11.95, 11.92 | 6.9; 11.95, 11.99, 11.91 |
+| From sending, p99 in s: deposits; burns | 35.41, 35.30, 35.46; 16.17, 16.06, 16.06 | 35.41, 35.30, 35.45; 16.19, 16.16, 16.20 |
+| Both replicas' CPU for a payment, from 40 to 60 s, in ms | 0.71, 0.72, 0.71 | **0.74, 0.81, 0.86** |
+| The same over the whole run, with the final listing | 0.81, 0.80, 0.81 | **0.87, 0.87, 0.92** |
+| PostgreSQL's CPU, in s | 31, 29, 31 | **45, 45, 49** |
+| Peak memory of the busier replica, and of the other, in MiB | 402 to 423; 121 to 152 | 414 to 441; **272 to 284** |
+
+Acknowledgements are about 40% quicker, and the other p99s are within 0.15 s. **The CPU for a payment has grown,** by 13% at the median, where the target was 0.4 ms. PostgreSQL's has grown by half.
