@@ -3,7 +3,7 @@ Test: go test ./internal/engine/sending -run TestADroppedDepositThatWasFilled
 
 # A filled deposit that a reorg dropped paid its recipient again at another speed
 
-**Found by** [trying the routes](../trying-routes.md), which took it that no client could prevent this. The reorg frees the reference, and the retry is another lot or none, so its mint goes to the recipient and the filler is never repaid.
+**Found by** [trying the routes](../trying-routes-first.md), which took it that no client could prevent this. The reorg frees the reference, and the retry is another lot or none, so its mint goes to the recipient and the filler is never repaid.
 
 **Fix.** The home ledger has lost the deposit, but the destination still has the fill. Its lot's ID depends on the order and on the fee, and clients offer only 100 fees. Before they send or sign a deposit, the Go client and the SDK ask `Fills.firstFilled` about all 100.
 They refuse any fee but the one that was filled, and name it. In Go the question rides in a request that was made anyway. It takes the node about 230,000 gas for each lot.
