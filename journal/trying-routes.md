@@ -24,10 +24,10 @@ The hour after which an onward transfer is paid back was not waited for. The gat
 
 ## What was left
 
-- An SDK client that has only a further route's deployment file, and the API's root URL, gets the first route's quotes. Its payment went to the right ledger. It needs the network, or the URL `/routes/NAME`.
-- A payroll of burns waits while any listed destination is down, and has no `--this-route-only`.
-- While the second route is paused or retired, a status says that anyone can send the transfer on. Only `relay` names the obstacle.
-- `references`, `relay` and a conflict's message call an onward transfer's last ledger "chain 7003". The gateway's reasons use its name, and not its label.
+- An SDK client that had only a further route's deployment file, and the API's root URL, got the first route's quotes. Its payment went to the right ledger. [It now gets an error](bugs/other-bridge-api-1.md).
+- A payroll of burns waits while any listed destination is down, and has no `--this-route-only`. That is in [the limits](../docs/limits.md).
+- While the second route was paused or retired, a status said that anyone can send the transfer on. [It now states the condition](bugs/send-it-on-1.md).
+- `references`, `relay` and a conflict's message call an onward transfer's last ledger "chain 7003". The gateway's reasons use its name, and not its label. This stays: it is true, and those messages are written where the network's names are not at hand.
 - While the first route's destination is down, `balance` shows the dollars on the home ledger only with another `--route`.
 
 The API's quote with `onward` said `fits` for a retired second route. That looked like a bug, but its OpenAPI file says that the quote is the first leg's, and the SDK asks for both.

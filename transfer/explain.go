@@ -66,8 +66,9 @@ func (t Transfer) explainOnward(names ledgers) string {
 	case t.Reason == ForRoute:
 		return fmt.Sprintf("It went on from %s to %s, and this reader cannot tell now how far it has come there.", home, last)
 	case t.Reason == ForForward:
-		return fmt.Sprintf("It has reached %s, where anyone can send it on to %s until %s. After that it is paid to %s on %s.",
-			home, last, t.Onward.ForwardBy.Format(time.RFC3339), t.RefundTo, home)
+		return fmt.Sprintf("It has reached %s. Until %s, anyone can send it on to %s if that route is connected and takes the deposit, "+
+			"which a paused or retired route does not. After that it is paid to %s on %s.",
+			home, t.Onward.ForwardBy.Format(time.RFC3339), last, t.RefundTo, home)
 	case t.Reason == ForReturn:
 		return fmt.Sprintf("It was not sent on to %s in time. The Forwarder holds the money, and anyone can have it paid to %s on %s.", last, t.RefundTo, home)
 	}

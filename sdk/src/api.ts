@@ -2,6 +2,7 @@ import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
+import type { Deployment } from './model/deployment.ts'
 import { aborted, describe, RefusedError, TrestleError, withCode } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
 import { withTimeout } from './plumbing/timeout.ts'
@@ -41,7 +42,11 @@ export class ApiError extends TrestleError {
   }
 }
 
+/** The status of an {@link ApiError} whose replicas all serve another bridge. */
+const misdirected = 421
+
 function codeOf(status: number): ErrorCode {
+  if (status === misdirected) return 'invalid_config'
   if (status === 0 || status === 429 || status >= 500) return 'api_unavailable'
   return status === 404 ? 'not_found' : 'api_refused'
 }
@@ -56,14 +61,16 @@ const showsPayments = /^\/v1\/(transfers|transactions|quote|statement)/
 
 /**
  * Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited, or a proxy
- * answers in its place. It asks for answers that have reached the blocks in `seen`.
+ * answers in its place. It asks for answers that have reached the blocks in `seen`. Given a deployment, it takes no answer
+ * from a replica that says it serves another bridge.
  */
-export function createApi(urls: string | readonly string[], seen: Seen = { minBlock: '' }): Api {
+export function createApi(urls: string | readonly string[], seen: Seen = { minBlock: '' }, deployment?: Deployment): Api {
   const replicas = [urls]
     .flat()
     .filter(Boolean)
     .map((url) => url.replace(/\/$/, ''))
   const turns = new Semaphore(maxOpenRequests)
+  const bridge = deployment && bridgeOf(deployment)
   const fetchFromAny = async ({ url, signal }: Request): Promise<Response> => {
     checkReplicas(api)
     const { pathname, searchParams } = new URL(url)
@@ -73,12 +80,15 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
     let failure: Response | undefined
     let stale: Response | undefined
     let foreign: Response | undefined
+    let otherBridge: string | undefined
     let cause: unknown
     for (const replica of [...replicas]) {
       try {
         const { response, body } = await turns.run(() => fetchWhole(replica + path, signal), { signal })
         const { as_of, behind = as_of?.behind, detail } = fieldsOf(body) // The status of a replica that is catching up names no blocks.
-        if (response.status >= 500 || response.status === 429) failure = response
+        const served = response.headers.get('Trestle-Bridge')
+        if (bridge && served && served !== bridge) otherBridge = served
+        else if (response.status >= 500 || response.status === 429) failure = response
         else if (response.status === 404 && !as_of) cause = new Error(detail ?? 'Something else answered with status 404.')
         else if (behind === true) stale ??= response
         else if (response.ok ? isPage(response) : !as_of && !detail) foreign = response
@@ -91,6 +101,14 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
     }
     const lastResort = stale ?? failure ?? (cause ? undefined : foreign)
     if (lastResort) return lastResort
+    if (otherBridge && !cause) {
+      // No RefusedError, which says that nothing was sent: `pay` may ask only after it has sent.
+      const problem = `The client's \`api\` serves the bridge ${otherBridge}, and its deployment is ${bridge} (chain IDs and Escrow).`
+      throw new ApiError(
+        misdirected,
+        `${problem} For a further route, give the client the \`network\`, or end the URL with /routes/NAME.`,
+      )
+    }
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
   const api = {
@@ -100,6 +118,10 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
   }
   return api
 }
+
+/** As in the API's header `Trestle-Bridge`. A move changes none of it. */
+const bridgeOf = ({ ashgrove, brindle }: Deployment): string =>
+  `${ashgrove.chain_id}/${brindle.chain_id}/${ashgrove.custodian.toLowerCase()}`
 
 export function checkReplicas({ hasReplicas }: Api): void {
   if (!hasReplicas) throw new RefusedError('That needs the API, and the client has no `api`.', { code: 'invalid_config' })

@@ -109,7 +109,7 @@ export function createTrestle(config: Config): Trestle {
   const [routes, sending, homePayers] = [new Map<string, Trestle>(), new Map(), new Map<Address, Payer>()]
   for (const { name } of network.routes) {
     const [route, seen, home, far] = [routeIn(network, name), { minBlock: '' }, nodes.get(network.home), nodes.get(name)]
-    const replicas = createApi(apiUrlsOf(route, api), seen)
+    const replicas = createApi(apiUrlsOf(route, api), seen, route)
     const ledgers = {
       deposits: home && openLedger(route, 'ashgrove', [home].flat(), { ...settings, payers: homePayers }),
       payouts: far && openLedger(route, 'brindle', [far].flat(), { ...settings, payers: new Map() }),

@@ -47,6 +47,25 @@ test("only the API's own answer denies a transfer", async (t) => {
   }
 })
 
+test("another bridge's API answers nothing", async (t) => {
+  const of = (chain: number, status: number): Replica => {
+    const headers = { 'Trestle-Bridge': `1/${chain}/${deployment.ashgrove.custodian}` }
+    return () => Response.json({ chain, detail: 'A problem.', as_of: { behind: false } }, { status, headers })
+  }
+  for (const [first, second, outcome] of [
+    [of(3, 200), of(3, 200), 'invalid_config'],
+    [of(3, 404), of(3, 503), 'invalid_config'],
+    [of(3, 200), of(2, 200), 2],
+    [of(3, 200), of(2, 503), 'api_unavailable'],
+    [of(3, 200), down, 'api_unavailable'],
+    [json(200, { chain: 2 }), down, 2], // A replica of 0.3.0 names no bridge.
+  ] as const) {
+    serve(t, first, second)
+    const asked = sdk.quote(sdk.createTrestle({ deployment, api: urls }), { direction: 'deposits', amount: '1' })
+    assert.equal(await asked.then((quote) => Object(quote).chain).catch(({ code }) => code), outcome)
+  }
+})
+
 test('a replica that hangs is left, though garbage is collected meanwhile', async (t) => {
   setFlagsFromString('--expose-gc')
   t.mock.method(globalThis, 'fetch', async (url: string, { signal }: { signal: AbortSignal }) => {

@@ -54,6 +54,12 @@ async function names() {
   await assert.rejects(quote(cedar, { ...fast, fillFeeBps: 101 }), /up to 100/)
   await assert.rejects(quote(cedar, { ...fast, lifetime: 3600 }), /26 hours/)
   await assert.rejects(quote(cedar, { direction: 'payouts', amount: '1', onward: 'cedar' }), /on cedar already/)
+
+  const lone = (api: string) => createTrestle({ deployment: { ashgrove, brindle: far }, api, ashgrove: nodes.ashgrove })
+  const order = deposit({ to: stranger(), amount: '1', reference: 'wrong API' })
+  await assert.rejects(quote(lone(api), order), { code: 'invalid_config', message: /serves the bridge/ })
+  await assert.rejects(send(lone(api), { account: wallet(2), order }), { name: 'RefusedError', code: 'invalid_config' })
+  assert.equal((await quote(lone(`${api}/routes/cedar`), order)).fits, true)
 }
 
 /** The ends of earlier releases have no `parts`, so this asks for a function that the real ones lack. */

@@ -32,7 +32,7 @@ async function loadSite(): Promise<Site> {
   const { deployment } = createTrestle({ ...file, route: chosenRoute() ?? (routes && name) }) // It names what the file lacks.
   const site = { ...deployment, api: apiUrlsOf(deployment, resolve(urls)), gateway: resolve(gateway) }
   learnEnds(site)
-  api = createApi(site.api, seen)
+  api = createApi(site.api, seen, deployment)
   return site
 }
 

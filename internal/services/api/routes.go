@@ -94,7 +94,25 @@ func (rs *routeSet) handler() http.Handler {
 		mux.Handle("/v1/transactions/{hash}", byHash)
 		mux.Handle("/v1/transactions/{hash}/{form}", byHash)
 	}
-	return mux
+	return rs.namingBridge(mux)
+}
+
+// bridgeHeader says which bridge a base URL serves, so that a client can tell that it was given another's. It has the chain IDs
+// of the two ledgers and the Escrow, which a move keeps.
+const bridgeHeader = "Trestle-Bridge"
+
+// namingBridge names the route of the request's base URL, even where a hash or an ID leads to another route's transfer.
+func (rs *routeSet) namingBridge(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var name string
+		if rest, isUnder := strings.CutPrefix(r.URL.Path, "/routes/"); isUnder {
+			name, _, _ = strings.Cut(rest, "/")
+		}
+		if route, err := rs.network.Route(name); err == nil {
+			w.Header().Set(bridgeHeader, fmt.Sprintf("%d/%d/%#x", route.Ashgrove.ChainID, route.Brindle.ChainID, route.Ashgrove.Custodian[:]))
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // uncheckedKey is the context key of the routes that could not be searched for a request's transaction.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,6 +27,23 @@ func serveRoutes(t *testing.T, worlds [2]*audittest.World, adjust ...func(*Confi
 	base.serve()
 	cedar.serve()
 	return base, cedar
+}
+
+func TestEveryAnswerNamesTheBridgeOfItsBaseURL(t *testing.T) {
+	base, cedar := serveRoutes(t, [2]*audittest.World{newWorld(t), newWorld(t)})
+	base.routes.network[1].Brindle.ChainID++ // The two worlds are alike.
+	base.index()
+	cedar.index()
+	for path, i := range map[string]int{
+		"/v1/status": 0, "/routes/base/v1/status": 0, "/v1/transfers/cedar/deposits/0/1": 0,
+		"/routes/cedar/v1/status": 1, "/routes/cedar/v1/transfers/deposits/0/1": 1, "/routes/cedar/v1/transfers/base/deposits/0/1": 1,
+	} {
+		route, header := base.routes.network[i], base.request(path).Header()
+		want := strings.ToLower(fmt.Sprintf("%d/%d/%s", route.Ashgrove.ChainID, route.Brindle.ChainID, route.Ashgrove.Custodian))
+		if header.Get("Trestle-Bridge") != want || !strings.Contains(header.Get("Access-Control-Expose-Headers"), "Trestle-Bridge") {
+			t.Errorf("%s has the headers %v, and its bridge is %s", path, header, want)
+		}
+	}
 }
 
 func TestOneReplicaServesEachRouteFromItsOwnIndex(t *testing.T) {

@@ -26,7 +26,8 @@ export const quote = action(
     validateTerms(deployment, terms)
     const { amount, to, fast, onward, refundTo } = terms
     if (onward) {
-      const last = createApi(apiUrlsOf(routeIn(deployment.network, onward), api.urls))
+      const route = routeIn(deployment.network, onward)
+      const last = createApi(apiUrlsOf(route, api.urls), undefined, route)
       const [first, second] = await Promise.all([
         quoteOn(api, { ...terms, to: refundTo }, { signal, minBlock }),
         quoteOn(last, { direction: 'deposits', amount, to }, { signal }),

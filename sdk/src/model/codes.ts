@@ -3,7 +3,7 @@ import type { components } from '../generated/gateway.ts'
 /** The SDK's own codes. Callers branch on them, so one is never renamed. `make reference` copies their comments into the manual. */
 export const errorCodes = [
   'invalid_request', // An order, batch, authorization or other argument is malformed or too large, or the API refuses to quote it
-  'invalid_config', // The deployment lacks an address, or the client lacks a transport, a URL or an API key
+  'invalid_config', // The deployment lacks an address, or the client lacks a transport, a URL or an API key. As an `ApiError`: its `api` serves another bridge
   'wrong_chain', // The wallet or node is on another chain
   'declined', // The user said no in the wallet
   'unclean_reference', // The reference is not in its clean form, as with an invisible character or a space at its end

@@ -6,7 +6,7 @@ import type { Schemas } from '../api.ts'
 import type { Ledger, Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { CannotTellError, describe, RefusedError, TrestleError } from '../model/errors.ts'
+import { RefusedError } from '../model/errors.ts'
 import type { Order } from '../model/order.ts'
 import { refOf } from '../model/reference.ts'
 import { ConflictError, ReferenceUsedError } from '../model/used.ts'
@@ -14,7 +14,7 @@ import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, type Head, readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
-import { refsPerRequest } from '../reading/shared-api.ts'
+import { refsPerRequest, unanswered } from '../reading/shared-api.ts'
 import { paidUsesOf, type ReferenceState, type Use } from '../reading/uses.ts'
 import type { Attempts } from '../transactions/job.ts'
 import { type PaymentLookup, paymentsOf, type Sent, type Told, tellPayment } from './paid.ts'
@@ -134,6 +134,6 @@ async function ask(
     throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
   }
   return sharedApi.payments(sender, refs, source.unlessAborted).catch((error) => {
-    throw error instanceof TrestleError ? new CannotTellError(`${unknown} is not known. ${describe(error)}`) : error
+    throw unanswered(`${unknown} is not known.`, error)
   })
 }

@@ -1,12 +1,12 @@
 // Finds the recipients that could never spend what they got. Only the ledgers know the contracts of other bridges.
 import { type Address, isAddressEqual } from 'viem'
 import type { Ledger, Trestle } from '../client.ts'
-import { CannotTellError, describe, RefusedError, TrestleError } from '../model/errors.ts'
+import { RefusedError } from '../model/errors.ts'
 import { ledgerOf } from '../model/network.ts'
 import { deadEndsOn } from '../reading/dead-ends.ts'
 import type { Head } from '../reading/head.ts'
 import { inGroups } from '../reading/multicall.ts'
-import { addressesPerRequest } from '../reading/shared-api.ts'
+import { addressesPerRequest, unanswered } from '../reading/shared-api.ts'
 
 type At = { ledger: Ledger; head: Head }
 
@@ -28,7 +28,7 @@ async function byApi({ api, sharedApi }: Trestle, source: Ledger, recipients: Ad
   }
   const replies = inGroups(recipients, addressesPerRequest).map((group) => sharedApi.deadEnds(group, source.unlessAborted))
   const found = await Promise.all(replies).catch((error) => {
-    throw error instanceof TrestleError ? new CannotTellError(`${unknown} ${describe(error)}`) : error
+    throw unanswered(unknown, error)
   })
   return found.flat()
 }

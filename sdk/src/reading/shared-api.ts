@@ -2,6 +2,7 @@
 // little it asks, so concurrent calls share requests, and those take turns.
 import type { Address, Hash, Hex } from 'viem'
 import { type Api, ApiError, answer, type Schemas } from '../api.ts'
+import { CannotTellError, describe, RefusedError, TrestleError } from '../model/errors.ts'
 import { nextTick } from '../plumbing/poll.ts'
 import { Semaphore } from '../plumbing/semaphore.ts'
 
@@ -103,6 +104,13 @@ export class SharedApi {
     }
     return this.#turns.run(repeat, { signal })
   }
+}
+
+/** The error of a payment whose check the API has not answered. A retry may help, unless the API is another bridge's. */
+export function unanswered(unknown: string, error: unknown): unknown {
+  if (!(error instanceof TrestleError)) return error
+  const message = `${unknown} ${describe(error)}`
+  return error.code === 'invalid_config' ? new RefusedError(message, { code: error.code }) : new CannotTellError(message)
 }
 
 async function replyTo<Reply>(question: Question<Reply>, unlessAborted: UnlessAborted): Promise<Reply> {
