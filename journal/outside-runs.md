@@ -17,6 +17,7 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 | `repeats` | 38 of 38 | 3 of 3 | Nothing |
 | `gateway`, with the mended and the narrowed judge | 57 of 57 | 57 of 57 | Nothing |
 | `amnesia` | 51 of 52 | 6 of 6 | No reorg dropped a payment from Brindle, as once before. Only one of its two came while the gateway was sending, so the story now has four more. It was not played again |
+| `fees` | 39 of 39 | 6 of 6 | Nothing |
 
 One more network played parts of other stories: the simulated raids and rules of `outages`, the drills of `debts`, the contests of `changes`, the errands of `partitions`, and each lie of `deceit` and `rivals`.
 Two look-ups of 3,000 mints took 4 s on full cores, and its own script broke the SDK's concurrent batches. Its merchant never hung up on a stream, which was a fault of the check, and led to [the same one in the SDK](bugs/sdk-timeout.md).
