@@ -14,7 +14,7 @@ The promises were listed from the brief and the manuals by a model that had not 
 
 ## The runs
 
-All were on 12 shared cores, at load averages of about 100, with the programs of 2fc12972. The stories send 7 to 20 orders a second. None found a bug in the product.
+All were on 12 shared cores, at load averages of up to 136. The last three had the programs of c9770fff, and the others those of 2fc12972. The stories send 7 to 20 orders a second. None found a bug in the product.
 
 | Story | Transfers | Checks kept | Lies noticed | Notes |
 | --- | --- | --- | --- | --- |
@@ -26,6 +26,9 @@ All were on 12 shared cores, at load averages of about 100, with the programs of
 | `fills` | 505 | 8 of 8 | 18 of 18 | 421 fills, of which 20 were abandoned and never repaid. Both fillers reached their limits |
 | `accounts` | 1,208 | 12 of 12 | 24 of 24 | The longest wait was 25.4 s |
 | `routes` | 747 | 7 of 7 | 20 of 20 | 334 were onward. The counterfeiter was paid from Dune's Escrow alone, and the other routes' p99 was 8 s |
+| `routes` | 750 | 7 of 7 | 20 of 20 | |
+| `accounts` | 1,193 | 12 of 12 | 24 of 24 | The longest wait was 27.3 s |
+| `fills` | 524 | 8 of 8 | 18 of 18 | |
 
 ## What failed
 
