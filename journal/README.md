@@ -228,6 +228,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [old-promises](old-promises.md) | 159 promises became 25. Three claims were withdrawn, because no program can keep them. |
 | [judging-answers](judging-answers.md) | The outside check works out the one right answer for the blocks that an answer names, and allows 3 s for it. |
 | [outside-gateway](outside-gateway.md) | The outside check reached five times peak through the gateway. No payment was wrong, and mints kept P5 by under a second |
+| [outside-routes](outside-routes.md) | Three stories judge routes, fills, fees, accounts and failover from the tokens' logs. |
 | [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
 | [first-use](first-use.md) | A model that was new to the project paid, ran a signer and got a statement by the manuals. They did not say that coordinators must list a new signer's feed. |
 | [fault-scenarios](fault-scenarios.md) | The runs of the fault scenarios on today's contracts, and those that are still to be played. |

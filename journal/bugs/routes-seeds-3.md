@@ -27,3 +27,8 @@ The default limit is far above this flood. The product did not change.
 
 **Second reading: sound.** A block is left out only if the late lane itself moved by the whole of the coordinator's limit, which is for each lane. So a lane that stalls, or moves by less, is late as before,
 and the excused time is bounded by the backlog. Ordinary payouts on a flooded route get the same excuse, rightly, since the same limit binds them. No test shows that a slower Vault is still caught, as one does for the Minter.
+
+## The result
+
+Of the 10,000 seeds from 2000300000 to 2000309999, which simulated 39 years in 3.3 core-hours, 9,999 passed at ca331b77. The other was 2000301226.
+At fbf18ebb its 500 seeds, from 2000301000, all passed. Between the two commits, the simulated services did not change, and the judge changed only as this entry says.
