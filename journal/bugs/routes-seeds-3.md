@@ -30,5 +30,5 @@ and the excused time is bounded by the backlog. Ordinary payouts on a flooded ro
 
 ## The result
 
-Of the 10,000 seeds from 2000300000 to 2000309999, which simulated 39 years in 3.3 core-hours, 9,999 passed at ca331b77. The other was 2000301226.
+Of the 10,000 seeds from 2000300000 to 2000309999, which simulated 39 years in 3.7 core-hours, 9,999 passed at ca331b77. The other was 2000301226.
 At fbf18ebb its 500 seeds, from 2000301000, all passed. Between the two commits, the simulated services did not change, and the judge changed only as this entry says.
