@@ -262,6 +262,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |
 | [changed-checks-fees-and-nodes](changed-checks-fees-and-nodes.md) | The checks that changed with the bounds on fees, `#one-node`, the monitor's default and a repair's fees, and a second reading. |
 | [changed-checks-with-routes](changed-checks-with-routes.md) | Seven checks had lost cases or were too wide, and were mended. Two bugs are open again. |
+| [changed-checks-outside](changed-checks-outside.md) | A second reading of the outside check's changes for routes and the new ends. One check was too wide, and is narrowed. |
 | [checks-of-the-gateways-recovery](checks-of-the-gateways-recovery.md) | A second reading of the checks that changed with the gateway's recovery. |
 | [second-readings-refusals-fees-routes](second-readings-refusals-fees-routes.md) | A second reading of logged refusals under reorgs, the last changes to fees, and the checker's routes. |
 | [second-reading-web-and-sdk](second-reading-web-and-sdk.md) | Reloads, tabs, odd recipients and sockets held. One faulty node could fail or stall the SDK, and one scene tested nothing. |

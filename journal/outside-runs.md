@@ -23,7 +23,7 @@ One more network played parts of other stories: the simulated raids and rules of
 Two look-ups of 3,000 mints took 4 s on full cores, and its own script broke the SDK's concurrent batches. Its merchant never hung up on a stream, which was a fault of the check, and led to [the same one in the SDK](bugs/sdk-timeout.md).
 `tags` was stopped on purpose after its deployment, which showed that a story that runs out of time leaves its record and no process. The other stories were only read against the new interfaces.
 
-These checks changed. Their author is the only one who has read them.
+These checks changed. [A second reading](changed-checks-outside.md) narrowed `resultsAreTrue`.
 
 | Check | Change |
 | --- | --- |

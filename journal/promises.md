@@ -7,6 +7,7 @@ A claim that no program can keep is **withdrawn**, with its proof. P1 to P5 cann
 
 `make check-promises` runs [a second client and judge](../lab/outside/README.md) that know the bridge only by its documents. Below, `money.endedOnce`
 is one of its checks in `lab/outside/judge`, and `theft` one of its stories. Each check must also notice lies that are planted in the record.
+The promises of routes, fills, fees in dollars, accounts and failover are [listed with their checks](../lab/outside/README.md#routes-fills-fees-accounts-and-failover).
 The open bugs against these rows are in [the README](../README.md#known-issues).
 
 ## Money and time

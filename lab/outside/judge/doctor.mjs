@@ -48,6 +48,7 @@ function dropUnsettled(record) {
 
 const aRow = (record) => record.orders.find(({ form }) => form === 'payroll')
 const wholeRun = (record) => record.payrolls.find(({ code, name }) => code === 0 && name === 'deposits')
+const copyRun = (record) => record.payrolls.findLast(({ name }) => name === 'copy')
 const anExit = (record, ofLoss) => record.exodus.payments.find(({ loss, isStale }) => loss === ofLoss && !isStale)
 const aStaleExit = (record) => record.exodus.payments.find(({ isStale }) => isStale)
 
@@ -830,7 +831,9 @@ const LIES = {
     ['a row that is paid by a second payer', money.endedOnce, (r) => (aRow(r).sender = r.company.treasury)],
     ['"paid" before it is final', payrolls.resultsAreTrue, (r) => (wholeRun(r).at = wholeRun(r).asked)],
     ["another row's transfer", payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].transfer += '0')],
-    ['"paid_by_other" of its own payment', payrolls.resultsAreTrue, (r) => (r.payrolls.findLast(({ name }) => name === 'copy').payer = wholeRun(r).payer)],
+    ['"paid_by_other" of its own payment', payrolls.resultsAreTrue, (r) => (copyRun(r).payer = wholeRun(r).payer)],
+    ['"paid_by_other" that names nobody', payrolls.resultsAreTrue, (r) => (copyRun(r).results[0].detail = '')],
+    ['"paid_by_other" with another row\'s transfer', payrolls.resultsAreTrue, (r) => (copyRun(r).results[0].transfer += '0')],
     ['exit code 0 with a row pending', payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].result = 'pending')],
   ],
   exodus: [

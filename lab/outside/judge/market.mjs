@@ -1,6 +1,7 @@
 // Money on several routes: onward transfers, fills and orders' fees. Who got what is taken from the tokens' logs and balances.
 import { zeroAddress } from 'viem'
 import { sum } from './history.mjs'
+import { tally } from './reports.mjs'
 import { groupBy, HOME } from './trail.mjs'
 
 const P99_LIMIT_MS = 30_000
@@ -21,7 +22,7 @@ export function runWasWhole(t, broke) {
   for (const trouble of t.troubles) broke(trouble)
   for (const [kind, orders] of groupBy(t.orders, kindOf)) if (!orders.some(({ credits }) => credits.length)) broke(`no order by a ${kind} was paid`)
   if (!t.reorgs.some(({ dropped }) => dropped.length)) broke('no reorg dropped anything')
-  return `${t.faults.length} faults, ${t.reorgs.length} reorgs`
+  return `${t.faults.length} faults, ${t.reorgs.length} reorgs; calls of the SDK were repeated after: ${tally(t.retries.map(({ code }) => code)) || 'nothing'}`
 }
 
 export function endedOnce(t, broke) {

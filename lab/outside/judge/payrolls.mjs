@@ -22,16 +22,18 @@ export function rowsArePaidOnce(h, broke) {
   return `${rows.length} rows, of which reorgs dropped ${dropped.length}`
 }
 
-function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer }, { at, earlierPayer, payer: runner }) {
+function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer, detail }, { at, earlierPayer, payer: runner }) {
   if (result === 'earlier_payer') return (reference || payer !== earlierPayer) && 'that payer was not named'
   const row = h.order.get(amountOf({ amount }))
   if (result === 'conflict') return row && 'its reference had paid nothing else'
   if (row?.text !== reference || row.recipient !== recipient.toLowerCase()) return 'that is not a row of the file'
   if (result === 'pending') return undefined
-  if (result === 'paid_by_other') return !entriesOf(h, row).some(({ owner, block }) => owner !== runner && block.notBefore <= at) && 'no other had paid it'
-  const sent = entriesOf(h, row).filter(({ tx, owner, block }) => tx === transaction && owner === payer.toLowerCase() && block.notBefore <= at)
+  // `paid_by_other` says all that `paid` does, of the account in its detail, which the file does not name.
+  const isOther = (owner) => ![runner, earlierPayer?.toLowerCase()].includes(owner) && detail.toLowerCase().includes(owner)
+  const isPayer = (owner) => (result === 'paid_by_other' ? isOther(owner) : owner === payer.toLowerCase())
+  const sent = entriesOf(h, row).filter(({ tx, owner, block }) => tx === transaction && isPayer(owner) && block.notBefore <= at)
   if (!sent.length) return 'that transaction had not sent it'
-  if (result !== 'paid') return result !== 'sent' && `it was not ${result}`
+  if (!['paid', 'paid_by_other'].includes(result)) return result !== 'sent' && `it was not ${result}`
   const [entry, credit] = [sent.find(survives), h.credited(row.amount).find(survives)]
   if (transfer !== `${DIRECTION[row.ledger]}/${entry?.lane}/${entry?.number}`) return 'that is not its transfer'
   return !(credit && h.finality(credit.block, row.amount).notBefore <= at) && 'it had not arrived in a final block'

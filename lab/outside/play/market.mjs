@@ -15,7 +15,7 @@ import { abi, plain, UNIT } from './wire.mjs'
 export const HOME = 'ashgrove'
 /** Every recipient begins with this, so that it can be found in a `Queued` log of any layout. */
 const MARK = '5eed5eed5eed'
-const LISTS = ['orders', 'answers', 'transfers', 'queued', 'faults', 'reorgs', 'txs', 'ticks']
+const LISTS = ['orders', 'answers', 'retries', 'transfers', 'queued', 'faults', 'reorgs', 'txs', 'ticks']
 const topicOf = (event) => toEventSelector(abi.find(({ name }) => name === event))
 
 export const unitsOf = (dollars) => (dollars === undefined ? undefined : Number(toUnits(dollars)))

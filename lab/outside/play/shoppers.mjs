@@ -10,13 +10,14 @@ const ATTEMPTS = 5
 const patiently = () => AbortSignal.timeout(150_000)
 const onwardOf = ({ from, to }) => (from === HOME || to === HOME ? undefined : to)
 
-/** The SDK's manual says to call again with the same order after any error but a refusal. */
-export async function insist(action, client, call) {
+/** The SDK's manual says to call again with the same order after any error but a refusal. Each such error is written down. */
+export async function insist(record, action, client, call) {
   for (let attempt = 1; ; attempt++) {
     try {
       return await action(client, call)
     } catch (error) {
       if (!(error instanceof TrestleError) || error instanceof RefusedError || attempt === ATTEMPTS) throw error
+      record.retries.push({ at: Date.now(), code: error.code, error: error.message })
       await seconds(1)
     }
   }
@@ -38,12 +39,12 @@ export function fund({ sdk }, account, route, addresses) {
 export async function payByWallet(market, account, from, to, terms) {
   const order = market.order(account.address, from, to, { by: 'wallet', ...terms })
   const [client, call] = [market.sdk[order.route], { account, order: sdkOrder(order), signal: patiently() }]
-  if (order.mayAbandon) return insist(send, client, call)
-  const transfer = await insist(pay, client, { ...call, final: true, spendable: order.isFast })
+  if (order.mayAbandon) return insist(market.record, send, client, call)
+  const transfer = await insist(market.record, pay, client, { ...call, final: true, spendable: order.isFast })
   const { amount, tx } = creditOf(transfer) ?? {}
   market.record.answers.push({ recipient: order.recipient, at: Date.now(), end: transfer.stage, received: unitsOf(amount), tx: tx?.hash })
   // A call that has returned at the fill cannot send again what a reorg drops later. Its repeat does.
-  if (order.isFast) await insist(pay, client, { ...call, final: true })
+  if (order.isFast) await insist(market.record, pay, client, { ...call, final: true })
 }
 
 /** One API key of one account of the gateway. */

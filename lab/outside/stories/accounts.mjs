@@ -27,7 +27,10 @@ async function sponsor(market, caller, from, to) {
   const order = market.order(account.address, from, to, { by: 'customer', isCheap: Math.random() < 0.1 })
   const { json } = await callers[0].ask('quote', `quote?direction=${DIRECTION[from]}&amount=${dollars(order.amount)}`)
   Object.assign(order, { quoted: unitsOf(json.fee), fee: unitsOf(json.fee) - order.isCheap, feeTo: json.fee_to })
-  const signed = await insist(authorize, market.sdk.brindle, { account, order: sdkOrder(order, { fee: dollars(order.fee), feeTo: order.feeTo }) })
+  const signed = await insist(market.record, authorize, market.sdk.brindle, {
+    account,
+    order: sdkOrder(order, { fee: dollars(order.fee), feeTo: order.feeTo }),
+  })
   await caller.create(order, { order: gatewayOrder(signed) })
 }
 
