@@ -3,7 +3,7 @@
 **Question.** Which of the target's scenarios pass unchanged? The earlier runs were on an overloaded machine, and none had.
 
 **Method.** Each was played once, at 2fc12972 with the change of 1e66c5c6, on 14 cores of an Intel Xeon virtual machine that nothing else used. Its other 18 cores were busy with builds and tests, and shared its disk.
-One run's drain, which takes about two cores, overlapped the next one's traffic.
+One run's drain, which takes about two cores, overlapped the next one's traffic. The last two ran side by side, and beside the runs under Amsterdam below.
 
 | Scenario | Verdict | Worst minute: mint | Release | Acknowledged | To a block | From sending: deposit | Burn |
 | --- | --- | --: | --: | --: | --: | --: | --: |
@@ -13,8 +13,11 @@ One run's drain, which takes about two cores, overlapped the next one's traffic.
 | `fork-day` | passed | 16.07 s | 12.03 s | 53 ms | 17.47 s | 191.78 s | 16.06 s |
 | `gateway-failover` | **failed** on mints | **66.87 s** | 14.06 s | 14.23 s at most | 31.97 s | 202.56 s | 28.42 s |
 | `busy-senders` | passed | 3.11 s | 12.07 s | 39 ms | 12.35 s | 191.36 s | 16.12 s |
+| `gateway` | **failed** on mints and acknowledgements | **38.01 s** | 13.46 s | **142 ms** | 12.50 s | 192.22 s | 18.71 s |
+| `five-peaks` | passed | 10.86 s | 12.34 s | | | 190.91 s | 15.95 s |
+| `real-peak` | passed | 2.23 s | 12.14 s | | | 190.85 s | 15.74 s |
 
-[Accounts](accounts.md#where-the-last-two-seconds-went) has `account-flood`.
+[Accounts](accounts.md#where-the-last-two-seconds-went) has `account-flood`. `routes-burst` has twice the load that saturated these cores, so it was not started. There was no time for `one-ledger-half-hour`.
 
 ## Half an hour over three routes
 
@@ -49,6 +52,23 @@ Sealing a plan of signed burns took 1.4 s on average, and a queue seals one plan
 `gateway-failover` ended all 1,259,263 payments once, but its mint p99 was 64.88 s against 30 s. From the third minute, under one of the 14 cores was idle in most minutes, and the nodes took 8.9 of them.
 Brindle's Minter can take about 1,900 mints a block, so the floor is that of `five-peaks`, 10 s. In the last minute of traffic the coordinator delivered about 1,050 a second, and its log has sends that too few validators answered in time.
 Of a validator's CPU, 22% went on calls, 15% on estimates, 10% on importing blocks and 8% on logs. Nothing was changed.
+`gateway` saturated the cores from its third minute too, beside two other runs' drains. Its mint p99 was 36.43 s, and all 899,565 payments ended once.
+
+To tell slow cores from slow code, 47ddc915 and 0137a2be played a **copy** of `gateway-failover` in turn on a quiet machine with 32 AMD EPYC cores. It had 200 s of traffic, confirmations of 3, 4 and 5, and a new seed for each pair.
+The faults came at half their times, and all but the database's lasted half as long. All six runs passed.
+
+| Seeds 94201 to 94203, p99 in s | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Mints | 24.11, 24.16, 27.97 | 20.98, 23.08, 25.98 |
+| Their worst minute | 25.06, 26.13, 28.98 | 21.05, 23.96, 26.99 |
+| Releases' worst minute | 12.07, 11.97, 12.04 | 12.76, 11.98, 12.07 |
+| From sending: deposits; burns | 70.35, 63.22, 69.09; 17.60, 17.44, 17.10 | 62.25, 63.72, 69.56; 18.62, 17.94, 17.90 |
+| Acknowledged | 6.42, 6.30, 6.60 | **7.33, 7.23, 7.20** |
+| To a block | 30.46, 20.59, 26.14 | 20.14, 20.62, 26.47 |
+| Seconds for which the cores waited for their host | 111, 18, 38 | 8, 9, 6 |
+
+Mints are no slower, and the ranges overlap, so this shows no gain. Acknowledgements through these faults are 0.6 to 0.9 s slower, which was not traced.
+The slack is small even here: a backlog of mints clears at only about 400 a second, the difference between the Minter's rate and the load.
 
 ## The gateway against 0.3.0
 
@@ -67,3 +87,13 @@ Of a validator's CPU, 22% went on calls, 15% on estimates, 10% on importing bloc
 | Peak memory of the busier replica, and of the other, in MiB | 402 to 423; 121 to 152 | 414 to 441; **272 to 284** |
 
 Acknowledgements are about 40% quicker, and the other p99s are within 0.15 s. **The CPU for a payment has grown,** by 13% at the median, where the target was 0.4 ms. PostgreSQL's has grown by half.
+
+## The highest rates under Amsterdam
+
+Each file of `lab/scenarios/mixes` was played once with `--light`, 200,000 users, no fault and no limits on time, at a rate that its ledger cannot carry. Ashgrove had Amsterdam and blocks of 200,000,000. Every transfer ended once.
+
+| Mix | Offered | Delivered a second | Gas allows | What limits it |
+| --- | --: | --: | --: | --- |
+| `all-new`, with Amsterdam on Brindle too | 700 | 408 mints | 610, at 97,920 of state gas each | The coordinator's one delivery a block took at most 45,000,000 of 60,000,000. It made 457 a second under the traffic, and 408 over the whole run. The base fee reached 74 gwei |
+| `individuals` | 900 | 733 releases | 780 | Ashgrove's blocks averaged 180,000,000 |
+| `singles` | 200 | 175 mints | 180 | Ashgrove's blocks averaged 195,500,000 |
