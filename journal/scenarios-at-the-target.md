@@ -47,6 +47,26 @@ No ledger's blocks were over 28% full on average, so every base fee fell. [By ga
 
 Sealing a plan of signed burns took 1.4 s on average, and a queue seals one plan of at most 2,000 at a time. That is why the burns fell behind first. One replica also took all three leases at the start, and nothing spreads them.
 
+### A short copy on 32 cores
+
+2fc12972 and 0137a2be played a **copy** in turn on a quiet machine with 32 AMD EPYC cores. It had 80 s of traffic, a quarter of the users, confirmations of 2, 3 and 4, one PostgreSQL server without Patroni, and a new seed for each pair.
+The later commit has the lab's fix above, among other changes. All six runs carried the load and ended every payment, and **all six failed** on acknowledgements. A cell has the worst route.
+
+| Seeds 94301 to 94303 | Before | After | Limit |
+| --- | --- | --- | --- |
+| Seconds for which the cores waited for their host | 312, 110, 21 | 435, 38, 9 | |
+| Acknowledged, p99 in ms | **375, 135, 123** | **300, 162, 115** | 100 |
+| From an end to its webhook, p99 in s | **10.84, 6.58, 6.27** | **11.25, 5.90**, 4.78 | 5 |
+| Fast deposits, p99 in s | **15.80**, 14.94, 14.92 | **15.46**, 14.98, 14.67 | 15 |
+| To a block, p99 in s | 12.47, 12.46, 12.44 | 12.53, 12.43, 12.44 | 14 |
+| Mints' worst minute, in s | 7.29, 6.03, 6.27 | 11.92, 6.01, 6.05 | 30 |
+| Releases' worst minute, in s | 12.33, 12.23, 12.14 | 12.28, 12.15, 12.21 | 30 |
+| The three replicas' cores, from 40 to 80 s | 6.2, 6.6, 7.0 | 5.7, 6.3, 5.6 | |
+| The nodes' cores | 12.4, 11.2, 11.1 | 11.9, 11.9, 11.2 | |
+
+The replicas took 5 to 20% less CPU in each pair, though the ranges overlap, and the times show no gain. So more cores alone do not pass the scenario.
+With three routes and 100 accounts a payment costs the replicas about 2 ms, against 0.8 ms on one route. That cost is the thing to profile next.
+
 ## Five times peak through the gateway
 
 `gateway-failover` ended all 1,259,263 payments once, but its mint p99 was 64.88 s against 30 s. From the third minute, under one of the 14 cores was idle in most minutes, and the nodes took 8.9 of them.
