@@ -120,7 +120,7 @@ func forEnsure(err error) error {
 		return txmgr.Stop(err)
 	case errors.Is(err, reading.ErrMoved):
 		return txmgr.Stop(reading.Refuse("%w", err))
-	case reading.HasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent) || errors.Is(err, errAwaitsApproval):
+	case reading.HasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent) || errors.Is(err, errAwaitsApproval) || errors.Is(err, errBehindCheck):
 		return txmgr.Later(err)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,6 +43,8 @@ type Chain struct {
 	isRefused bool
 	// gasCap falls each time that a node refuses a transaction for its gas.
 	gasCap uint64
+	// checked is the block at which Check last looked.
+	checked uint64
 
 	// Only Run uses these.
 	settled  int
@@ -89,6 +92,7 @@ func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	}
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
+	added.checked, added.at = ch.checked, time.Now()
 	if batch.Link.Previous == ch.end {
 		ch.end = added.hash
 	}

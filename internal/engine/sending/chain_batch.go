@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -137,6 +138,17 @@ type openBatch struct {
 	hash    reading.LinkHash
 	value   protocol.Amount
 	settled func(unpaid []int)
+	// checked is the block at which Check had last looked when the batch was added, at that time.
+	checked uint64
+	at      time.Time
+}
+
+var errBehindCheck = errors.New("the batch was checked at a newer block")
+
+// isAheadOf reports whether a block may lack what the batch was planned on, such as a refill. A reorg can take the newer block away, so this ends.
+func (b *openBatch) isAheadOf(head ethrpc.Header) bool {
+	const patience = 2 * time.Second
+	return head.Number < b.checked && time.Since(b.at) < patience
 }
 
 // missingFrom returns the indexes of the orders that are not among some payments.
@@ -218,6 +230,9 @@ func (ch *Chain) payingStep(ctx context.Context, at *reading.View, state reading
 	next, err := ch.estimated(ctx, at, due)
 	if !ethrpc.IsRevert(err) {
 		return next, err
+	}
+	if b.isAheadOf(at.Head) {
+		return step{}, errBehindCheck
 	}
 	orders, texts := ch.unpack(due)
 	verdicts, err := ch.judge(ctx, at, orders, texts, CheckOptions{Instant: b.Instant, Reserve: ahead})

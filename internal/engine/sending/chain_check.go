@@ -78,6 +78,9 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 	if err != nil {
 		return checked, err
 	}
+	ch.mu.Lock()
+	ch.checked = at.Head.Number
+	ch.mu.Unlock()
 	if checked.Final, err = at.DeepestFinal(ctx); err != nil {
 		return checked, err
 	}

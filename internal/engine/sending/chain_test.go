@@ -3,6 +3,7 @@ package sending
 import (
 	"context"
 	"errors"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -417,4 +418,24 @@ func TestABatchLeavesOutOnlyItsBadOrdersHoweverMany(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABatchKeepsTheOrdersThatTheNewestBlockHasFunded(t *testing.T) {
+	goChained(t, protocol.Ashgrove, func(c *chained) {
+		alice, keeper, token := enginetest.Alice.Address(), common.Address{0x4b}, c.Deployment.Ashgrove.Token
+		chain, _ := c.start()
+		c.rest()
+		all := new(big.Int).SetUint64(uint64(must.Get(chain.Unspent(c.ctx))))
+		c.asAlice(token, reading.Token.PackTransfer(keeper, all))
+		c.rest()
+		// The chain's own look at the head is from just before this block.
+		must.NoError(c.t, c.node.Mine(evmtest.Tx{From: keeper, To: token, Data: reading.Token.PackTransfer(alice, all)}))
+		checked := must.Get(chain.Check(c.ctx, numbered(protocol.Deposits, "chain", 0, 3), CheckOptions{}))
+		if slices.ContainsFunc(checked.Verdicts, func(v Verdict) bool { return v.Err != nil }) {
+			c.t.Fatalf("the verdicts are %+v", checked.Verdicts)
+		}
+		c.add(chain, 1, 3, false)
+		c.blocks(1)
+		c.expectSettled(nil)
+	})
 }

@@ -49,7 +49,7 @@ func (r *Route) awaitWitness(ctx context.Context, own turns, id store.ID) error 
 	const lookEvery = 100 * time.Millisecond
 	look := taking(own, func(ctx context.Context, id *store.ID) (bool, error) { return r.Store.AwaitsWitness(ctx, *id) })
 	for {
-		if isHeld, err := look(ctx, &id); (!isHeld || err != nil) && ctx.Err() == nil {
+		if isHeld, err := look(ctx, &id); (!isHeld || err != nil) && !hasRunOut(ctx) {
 			return err
 		}
 		if !service.Sleep(ctx, lookEvery) {
@@ -59,4 +59,10 @@ func (r *Route) awaitWitness(ctx context.Context, own turns, id store.ID) error 
 			return err
 		}
 	}
+}
+
+// hasRunOut also holds just before ctx ends, since a connection keeps a timer of its own for the deadline.
+func hasRunOut(ctx context.Context) bool {
+	deadline, hasOne := ctx.Deadline()
+	return ctx.Err() != nil || hasOne && !time.Now().Before(deadline)
 }
