@@ -58,7 +58,7 @@ tools:
 # All that the tiers share is installed and built before they start, so that no two of them write the same file.
 # The longest tiers are listed first.
 test:
-	@echo "The tests take about 17 minutes on 32 cores, and longer on fewer. For a quick check, run: go test ./..."
+	@echo "The tests take about 15 minutes on 32 cores, and longer on fewer. For a quick check, run: go test ./..."
 	@$(MAKE) --no-print-directory tools
 	@$(MAKE) --no-print-directory build sdk
 	@scripts/run-tiers "test-e2e test-real test-go test-lab" "contracts test-sim lint-go test-model typescript" test-timed
@@ -173,7 +173,7 @@ sim-gateway:
 fuzz:
 	scripts/fuzz
 
-# Uses full networks while their parts fail or lie, and holds what clients saw against each promise. About 25 minutes on 32 cores.
+# Uses full networks while their parts fail or lie, and holds what clients saw against each promise. About 30 minutes on 32 cores.
 # For some of the stories: make check-promises STORIES="theft flood".
 check-promises: build sdk
 	node lab/outside/check.mjs $(STORIES)

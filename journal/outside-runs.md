@@ -957,3 +957,80 @@ Someone else again read that change, and the last two to the contracts' tests. T
 | A repeated batch that could not be simulated (55d5965) | Sound. It needs the same transaction hash, still in the mempool, and excuses only a revert under a paused token. A fee bump has another hash, and is not excused |
 | The invariants with short entries, parts and the mask (b53f814) | Stricter, and each new path must be reached. One detail is looser: a `Parked` or `Voided` log is now matched by its number modulo 64. The outside check matches whole numbers |
 | A refused sum is offered entry by entry (d22a70e) | The token with a ceiling must now pay everything, at the least gas, which is stricter. A Vault that is short still refuses the whole delivery, with another error. Recipients that burn all gas now take four parts instead of two: that is the fix's real cost, and every entry must still become a debt |
+
+## Whole runs before routes
+
+**At a12d2b85**, every story but `peak` and `surge` was played on 18 cores that CI was using too. **Eleven passed and thirteen failed, and the failures have not been traced.**
+Most broke the limit of 3 s on answers, or had no answer: 319 questions went unanswered in `deceit` and 214 in `blackout`, some of them allowed. `fees` broke several checks, among them "no accepted transaction is lost".
+Some planted lies went unnoticed. [outside-gateway.md](outside-gateway.md) has an earlier run of `surge`.
+
+| Story | Transfers | Checks kept | Planted lies noticed | Highest load average |
+| --- | --- | --- | --- | --- |
+| `tags` | 15,679 | 35 of 35 | 8 of 8 | 627 |
+| `exodus` | 3,603 | 39 of 39 | 5 of 5 | 627 |
+| `outages` | 10,156 | 50 of 52 | 129 of 130 | 627 |
+| `regrowth` | 11,736 | 35 of 36 | 6 of 7 | 627 |
+| `slips` | 6,765 | 28 of 29 | 5 of 5 | 627 |
+| `partitions` | 15,592 | 43 of 44 | 11 of 12 | 627 |
+| `move` | 7,985 | 44 of 45 | 10 of 10 | 627 |
+| `theft` | 17,155 | 30 of 31 | 27 of 27 | 627 |
+| `fees` | 35,728 | 35 of 39 | 0 of 6 | 627 |
+| `relapse` | 9,452 | 29 of 29 | 6 of 6 | 590 |
+| `rivals` | 17,651 | 35 of 36 | 5 of 5 | 494 |
+| `gateway` | 7,517 | 56 of 56 | 49 of 49 | 379 |
+| `debts` | 6,110 | 28 of 29 | 8 of 8 | 344 |
+| `flood` | 8,709 | 36 of 37 | 4 of 4 | 344 |
+| `upheaval` | 7,828 | 31 of 31 | 17 of 17 | 333 |
+| `amnesia` | 6,997 | 51 of 51 | 4 of 4 | 256 |
+| `payroll` | 12,293 | 39 of 39 | 7 of 7 | 226 |
+| `changes` | 26,788 | 41 of 42 | 24 of 24 | 226 |
+| `deceit` | 8,993 | 38 of 39 | 15 of 15 | 226 |
+| `blackout` | 13,437 | 42 of 43 | 13 of 13 | 216 |
+| `obstacles` | 11,362 | 40 of 40 | 8 of 8 | 193 |
+| `hog` | 6,885 | 37 of 37 | 3 of 3 | 180 |
+| `denials` | 6,181 | 36 of 36 | 9 of 9 | 180 |
+| `liars` | 6,489 | 37 of 37 | 2 of 2 | 180 |
+| All | 281,091 | 915 of 932 | 375 of 384 | |
+
+### The run before
+
+**From 23df244 to 360c0e1**, every other story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
+The table has each story's last run. Those had 315,538 transfers and kept 763 of 773 checks, and the judge noticed 320 of 321 planted lies.
+No money went astray, and no answer was false of its blocks. **`peak` did not reach its load, so this run does not show P5 at peak.**
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | 360c0e1 | 19,691 | 47 of 48 | 130 of 130 |
+| `liars` | ec02ce4 | 6,529 | 37 of 37 | 2 of 2 |
+| `obstacles` | f52148f | 10,761 | 40 of 40 | 8 of 8 |
+| `changes` | 6af2bfd | 25,894 | 41 of 42 | 24 of 24 |
+| `theft` | 23df244 | 10,469 | 31 of 31 | 27 of 27 |
+| `upheaval` | 0c2c2b4 | 8,107 | 29 of 31 | 17 of 17 |
+| `partitions` | ec02ce4 | 17,671 | 43 of 43 | 12 of 12 |
+| `rivals` | 6af2bfd | 17,763 | 35 of 36 | 5 of 5 |
+| `flood` | 0c2c2b4 | 8,667 | 37 of 37 | 4 of 4 |
+| `relapse` | f52148f | 9,234 | 28 of 29 | 6 of 6 |
+| `deceit` | f52148f | 8,974 | 39 of 39 | 15 of 15 |
+| `hog` | 6af2bfd | 6,818 | 36 of 37 | 3 of 3 |
+| `debts` | 23df244 | 6,229 | 29 of 29 | 8 of 8 |
+| `move` | 0c2c2b4 | 6,991 | 42 of 42 | 10 of 10 |
+| `fees` | 360c0e1 | 45,660 | 39 of 39 | 6 of 6 |
+| `regrowth` | 0c2c2b4 | 11,667 | 35 of 36 | 7 of 7 |
+| `blackout` | 360c0e1 | 13,237 | 40 of 40 | 13 of 13 |
+| `slips` | 23df244 | 6,820 | 29 of 29 | 5 of 5 |
+| `tags` | 6af2bfd | 13,406 | 35 of 35 | 8 of 8 |
+| `denials` | 360c0e1 | 6,132 | 36 of 36 | 9 of 9 |
+| `peak` | 0c2c2b4 | 54,818 | 35 of 37 | 1 of 2 |
+
+Every broken check is about time. Each came under overload, but none has been shown to go away on an idle machine.
+
+| Story | What broke | Load average |
+| --- | --- | --- |
+| `changes`, `hog`, `relapse`, `regrowth`, `outages` | U5: `trestle status` of a delivery took 3.0 to 5.3 s, six times in all. Those in the first two had 7,022 and 4,014 transfers. One of 3,000 takes a second of CPU | 90, 150, 300, 300, 310 |
+| `rivals` | U5: both replicas were behind for about 25 s. A replica of another network stalled in the same seconds | 510 |
+| `upheaval` | U4, U5: one replica fell 9 s behind its nodes, and refused three quotes | 220 |
+| `peak` | The player could send only a third of its 300 + 300 transfers a second, so the lie that halves the rate went unnoticed too. Both replicas were 8 s late with a block | 210 to 440 |
+
+`slips`, `tags` and `changes` are given as the corrected judge found their records. Four stories were played twice: `deceit` after
+[a fix of the product](outside-runs.md#a-liar-beside-two-nodes-that-lag), `move` and `outages` after mistakes in the player, and `fees` after
+[a change of its batches](outside-runs.md#what-the-port-to-the-permanent-contracts-changed-in-this-check).
