@@ -83,7 +83,7 @@ func (n *Node) read(ctx context.Context, result any, method string, args ...any)
 		if busy, ok := errors.AsType[busyError](err); ok && method == "eth_getLogs" { // A limit on its range can have the same words.
 			err = fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, busy.error))
 		}
-		if wordingOf(err) == "" || isTransient(err) || method == "eth_sendRawTransaction" || doubts == maxDoubts {
+		if wordingOf(err) == "" || IsTransient(err) || method == "eth_sendRawTransaction" || doubts == maxDoubts {
 			return err
 		}
 		if trouble := n.callWithProbeTimeout(ctx, new(hexutil.Uint64), "eth_blockNumber"); trouble != nil {

@@ -92,7 +92,7 @@ func StatedFeeCap(err error) *big.Int {
 func IsRefusal(err error) bool {
 	_, byRPC := errors.AsType[rpc.Error](err)
 	_, byHTTP := errors.AsType[rpc.HTTPError](err)
-	return (byRPC || byHTTP) && !isTransient(err) && !isNonceUsed(err)
+	return (byRPC || byHTTP) && !IsTransient(err) && !isNonceUsed(err)
 }
 
 // isRefusedByPool is IsRefusal, but not for a node that says it does not serve the method. That says nothing of its mempool.
@@ -217,9 +217,9 @@ func isNonceUsed(err error) bool { return mentions(err, "nonce too low", "oldnon
 // errDropped marks a request whose connection closed before the reply arrived.
 var errDropped = errors.New("the reply was cut off")
 
-// isTransient reports whether an error is worth a retry, as a rate limit or a gateway error is. A node that is down is
+// IsTransient reports whether an error is worth a retry, as a rate limit or a gateway error is. A node that is down is
 // handled by Quorum instead, and a limit on a range of logs by Pages.
-func isTransient(err error) bool {
+func IsTransient(err error) bool {
 	const internalError = -32603
 	if mayBeTornRead(err) {
 		return true

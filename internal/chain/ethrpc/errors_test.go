@@ -67,7 +67,7 @@ func TestARevertWithoutAReasonMayBeALackOfGas(t *testing.T) {
 }
 
 func TestAProxysRefusalsAreUnderstood(t *testing.T) {
-	if limited := (rpc.HTTPError{StatusCode: http.StatusForbidden, Body: []byte("rate limit exceeded")}); !isTransient(limited) {
+	if limited := (rpc.HTTPError{StatusCode: http.StatusForbidden, Body: []byte("rate limit exceeded")}); !IsTransient(limited) {
 		t.Error("a rate limit with another status than 429 is not retried")
 	}
 	if !IsGasTooHigh(rpc.HTTPError{StatusCode: http.StatusRequestEntityTooLarge}) {

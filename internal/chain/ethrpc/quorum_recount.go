@@ -59,4 +59,4 @@ func (asked question[T]) recount(ctx context.Context, q *Quorum, replies []reply
 }
 
 // isLacked is lacks, but not for a node that is only busy or failing.
-func (asked question[T]) isLacked(err error) bool { return asked.lacks(err) && !isTransient(err) }
+func (asked question[T]) isLacked(err error) bool { return asked.lacks(err) && !IsTransient(err) }

@@ -19,10 +19,10 @@ const (
 func retry[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, error) {
 	for retries := 0; ; retries++ {
 		answer, err := attempt()
-		mayRetry := isTransient(err) && retries < maxRetries
+		mayRetry := IsTransient(err) && retries < maxRetries
 		if err == nil {
 			n.busySince.Store(nil)
-		} else if isPatient(ctx) && isTransient(err) && isRateLimit(err) {
+		} else if isPatient(ctx) && IsTransient(err) && isRateLimit(err) {
 			mayRetry = n.busyFor() < commandPatience
 		}
 		if !mayRetry {
@@ -39,15 +39,21 @@ func retry[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, e
 }
 
 // persist is retry for one of many parallel requests. They compete for a provider's rate limit, so one of them can lose every
-// retry while the provider works well. It therefore starts again if others have been answered meanwhile.
+// retry while the provider works well, or spend its only turn on a passing failure. It therefore starts again if it has met the limit,
+// and others have been answered meanwhile.
 func persist[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, error) {
 	for series := 1; ; series++ {
-		before := n.answered.Load()
-		answer, err := retry(ctx, n, attempt)
+		before, wasLimited := n.answered.Load(), false
+		answer, err := retry(ctx, n, func() (T, error) {
+			answer, err := attempt()
+			wasLimited = wasLimited || isRateLimit(err)
+			return answer, err
+		})
 		if err == nil {
 			n.answered.Add(1)
 		}
-		if !isRateLimit(err) || ctx.Err() != nil || n.answered.Load() == before || series == maxSeries {
+		lostItsTurns := isRateLimit(err) || wasLimited && IsTransient(err)
+		if !lostItsTurns || ctx.Err() != nil || n.answered.Load() == before || series == maxSeries {
 			return answer, err
 		}
 	}

@@ -60,6 +60,26 @@ func TestOnlyTransientErrorsAreRetried(t *testing.T) {
 	}
 }
 
+func TestARequestThatSpendsItsOnlyTurnOnAFailureIsRepeated(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	var nodes atomic.Pointer[ethrpc.Node]
+	nodes.Store(ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
+		switch {
+		case strings.Contains(request, "eth_maxPriorityFeePerGas") && asked.Add(1) < 7:
+			_, _ = ethrpc.Request[string](t.Context(), nodes.Load(), "eth_gasPrice") // Another request wins the turn.
+			w.WriteHeader(http.StatusTooManyRequests)
+		case asked.Load() == 7:
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			fmt.Fprint(w, `{"result":"0x1"}`)
+		}
+	})))
+	if _, err := nodes.Load().SuggestTip(t.Context()); err != nil || asked.Load() != 8 {
+		t.Errorf("after %d attempts: %v", asked.Load(), err)
+	}
+}
+
 // The reply is anvil's, when it runs status() with one block's time and the next block's state.
 func TestAReadThatIsTornByMiningIsRepeated(t *testing.T) {
 	t.Parallel()

@@ -24,7 +24,7 @@ const (
 	// A span covers at most maxBlocks, and no fewer than minBlocks however many queries have failed, so that one commit holds
 	// a whole reorg.
 	maxBlocks, minBlocks = 2_000, 8
-	// calmPages are read after a failure before a span grows again.
+	// calmPages are read after a refusal before a span grows again.
 	calmPages = 16
 )
 

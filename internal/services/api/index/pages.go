@@ -128,7 +128,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		tables, err = ix.readTables(ctx, answers)
 	}
 	if err != nil {
-		ix.shrink(blocks)
+		ix.shrink(blocks, err)
 		return page{}, err
 	}
 	var replies [][]types.Log
@@ -192,8 +192,11 @@ func (ix *Indexer) grow() {
 	}
 }
 
-func (ix *Indexer) shrink(failed ethereum.FilterQuery) {
-	ix.calm = calmPages
+func (ix *Indexer) shrink(failed ethereum.FilterQuery, cause error) {
+	// A passing failure says little of a provider's limits, and narrow queries are more of them to fail.
+	if ix.calm = calmPages; ethrpc.IsTransient(cause) {
+		ix.calm = 0
+	}
 	if failed.BlockHash == nil {
 		blocks := failed.ToBlock.Uint64() - failed.FromBlock.Uint64() + 1
 		if blocks > minBlocks {

@@ -1,15 +1,20 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"math/big"
+	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
@@ -244,6 +249,34 @@ func TestACatchUpSeldomAsksForMoreBlocksThanAProviderGives(t *testing.T) {
 	}
 	if meter.Requests > 4*blocks {
 		t.Errorf("%d blocks took %d requests", blocks, meter.Requests)
+	}
+}
+
+// hiccuping fails one query of logs in every 300.
+type hiccuping struct {
+	ethrpc.Client
+	queries *atomic.Int64
+}
+
+func (h hiccuping) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if h.queries.Add(1)%300 == 0 {
+		return nil, rpc.HTTPError{StatusCode: http.StatusBadGateway}
+	}
+	return h.Client.Logs(ctx, query)
+}
+
+func TestPassingFailuresDoNotKeepQueriesNarrow(t *testing.T) {
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	const blocks = 800
+	f.Ashgrove.Pass(blocks)
+	f.Must(f.follow(protocol.Brindle))
+	var queries atomic.Int64
+	host := f.host(protocol.Ashgrove, new(bridgetest.Meter))
+	host.MaxRange, host.Client = 5, hiccuping{host.Client, &queries}
+	for tries := 0; f.follow(protocol.Ashgrove) != nil && tries < 100; tries++ {
+	}
+	if f.Must(f.follow(protocol.Ashgrove)); queries.Load() > 7*blocks/2 {
+		t.Errorf("%d blocks took %d queries", blocks, queries.Load())
 	}
 }
 
