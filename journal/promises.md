@@ -97,6 +97,29 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
+**At 72404626,** after the last fixes, 13 of the 31 stories were played on an otherwise idle machine. Twelve passed, among them the two that had failed in the whole run below. **`outages` broke three checks.**
+
+- Two are one `final` event that "came too soon", and the fault is the check's. A release in Ashgrove's block 87 is final at block 118, which the validators' logs show at 17:09:07.000. The event came 80 ms later.
+  The record ends at block 117, so the judge took that height for never reached. The recorder should stop its listeners before it reads the last blocks, and has not been changed yet.
+- One look-up of a transaction got 503, "cannot tell whether the transaction is pending or has failed: node_rate is spent", with no fault under way. The answer was true. **What had spent the rate is not traced.**
+
+| Story | Transfers | Checks kept | Planted lies noticed | Minutes | Highest load average | Cores meanwhile |
+| --- | --- | --- | --- | --- | --- | --- |
+| `gateway` | 7,256 | 57 of 57 | 57 of 57 | 8.1 | 40 | 13.8 of 32 used, 0.0 stolen |
+| `amnesia` | 6,924 | 52 of 52 | 6 of 6 | 5.0 | 41 | 16.5 of 32 used, 0.0 stolen |
+| `payroll` | 11,820 | 39 of 39 | 10 of 10 | 2.7 | 41 | 20.4 of 32 used, 0.0 stolen |
+| `routes` | 796 | 7 of 7 | 20 of 20 | 2.4 | 41 | 19.8 of 32 used, 0.0 stolen |
+| `exodus` | 3,796 | 39 of 39 | 7 of 7 | 10.3 | 41 | 10.8 of 32 used, 0.0 stolen |
+| `outages` | 19,228 | 49 of 52 | 130 of 130 | 10.0 | 41 | 13.0 of 32 used, 0.0 stolen |
+| `partitions` | 17,562 | 44 of 44 | 13 of 13 | 7.9 | 41 | 17.9 of 32 used, 0.0 stolen |
+| `deceit` | 9,058 | 39 of 39 | 15 of 15 | 6.0 | 41 | 18.0 of 32 used, 0.0 stolen |
+| `repeats` | 5,291 | 38 of 38 | 3 of 3 | 4.6 | 41 | 18.8 of 32 used, 0.0 stolen |
+| `fills` | 516 | 8 of 8 | 18 of 18 | 1.9 | 36 | 11.8 of 32 used, 0.0 stolen |
+| `accounts` | 1,186 | 12 of 12 | 24 of 24 | 2.3 | 36 | 10.4 of 32 used, 0.0 stolen |
+| `denials` | 6,109 | 36 of 36 | 9 of 9 | 3.6 | 41 | 15.0 of 32 used, 0.0 stolen |
+| `surge` | 555,330 | 45 of 45 | 3 of 3 | 15.7 | 41 | 15.0 of 32 used, 0.0 stolen |
+| All | 644,872 | 465 of 468 | 315 of 315 | 15.7 | | |
+
 **At 46767612,** all 31 stories were played in 29 minutes on an otherwise idle machine of 32 cores. **29 passed, and two failed on one check each.** No money went astray.
 Both were faults of the gateway: [outside-float-1](bugs/outside-float-1.md) in `gateway`, and [outside-cancel-1](bugs/outside-cancel-1.md) in `surge`. The one lie that went unnoticed was for the check that had failed already.
 
