@@ -12,7 +12,7 @@ const (
 	OrderExpired        Code = "order_expired"        // 400: an order's `valid_before` has passed, so its sender must sign it again
 	FeeTooLow           Code = "fee_too_low"          // 400: an order offers less than the gateway's quote
 	Unauthorized        Code = "unauthorized"         // 401: the API key is missing, unknown or revoked
-	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope, or its account is suspended
+	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope, its account is suspended, or the request names an account or a route that this replica does not know
 	LimitExceeded       Code = "limit_exceeded"       // 403: the API key or its account would go over a limit
 	NotFound            Code = "not_found"            // 404: the path has no operation, or names nothing that exists
 	IdempotencyConflict Code = "idempotency_conflict" // 409: the idempotency key was used with another body. Look that payment up by its key

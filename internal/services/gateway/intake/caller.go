@@ -102,8 +102,8 @@ func (s *Server) identifyWithin(ctx context.Context, given credentials, age time
 		return nil, unconfirmed
 	case !c.IsOwner() && cmp.Or(given.actsFor, key.Account) != key.Account:
 		return nil, notTheOwner
-	case account == nil:
-		return nil, noAccount(given.actsFor)
+	case account == nil: // SECURITY: this must not be final, since another replica's file may declare the account.
+		return nil, refuse(payments.Forbidden, "account", "%s", noAccount(given.actsFor).Message)
 	case account.IsSuspended && !c.IsOwner():
 		return nil, refuse(payments.Forbidden, "", "the account %q is suspended", account.Name)
 	case c.IsOwner() && given.actsFor != "":

@@ -31,13 +31,21 @@ type manyInput struct {
 func (s *Server) create(ctx context.Context, input *createInput) (payments.Payment, error) {
 	keyed := payments.Keyed{IdempotencyKey: input.Key}
 	if refused := decode(input.RawBody, &keyed.Request, strictly); refused != nil {
-		return payments.Payment{}, refused
+		return payments.Payment{}, cmp.Or[error](s.checkRelease(ctx), refused)
 	}
 	submission, refused := s.prepare(callerOf(ctx), keyed, time.Now())
 	if refused != nil {
-		return payments.Payment{}, refused
+		return payments.Payment{}, cmp.Or[error](s.checkRelease(ctx), refused)
 	}
 	return submission.acceptAlone(ctx)
+}
+
+// checkRelease comes before any refusal that the database does not store. It fails once a later release has migrated the database.
+//
+// SECURITY: that release may have accepted what this one calls malformed, and a caller who is refused pays under a new key.
+func (s *Server) checkRelease(ctx context.Context) error {
+	_, err := s.directory(ctx, 0)
+	return err
 }
 
 // acceptAlone waits for a refusal to be final, as long as the request has time. A batch does not, since its other payments would wait too.
@@ -61,7 +69,7 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 		Payments []jsontext.Value `json:"payments"`
 	}
 	if refused := decode(input.RawBody, &many, asEnvelope); refused != nil {
-		return payments.Results{}, refused
+		return payments.Results{}, cmp.Or[error](s.checkRelease(ctx), refused)
 	}
 	if len(many.Payments) == 0 {
 		return payments.Results{}, invalid("payments", "at least one payment is required")
@@ -77,6 +85,11 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 		}
 		own := cmp.Or(byRoute[one.route], new(part))
 		byRoute[one.route], own.submissions, own.places = own, append(own.submissions, one.Submission), append(own.places, &results[i])
+	}
+	if slices.ContainsFunc(results, func(r payments.Result) bool { return r.Error != nil }) {
+		if err := s.checkRelease(ctx); err != nil {
+			return payments.Results{}, err
+		}
 	}
 	var accepting sync.WaitGroup
 	for _, route := range s.Routes {
@@ -133,6 +146,9 @@ func (s *Server) prepareRaw(caller *Caller, raw jsontext.Value, now time.Time) (
 }
 
 // prepare checks a request, as far as that can be done without the database.
+//
+// SECURITY: a final refusal that it returns must hold at every replica of this release, at any time. One that depends on the
+// replica's file or clock is the submission's Refusal, which the store gives only for a new key, and records.
 func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (prepared, *refusal) {
 	key, request := keyed.IdempotencyKey, keyed.Request
 	if refused := caller.require(scopeOf(request)); refused != nil {
@@ -146,14 +162,13 @@ func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (p
 	if refused != nil {
 		return prepared{}, refused
 	}
-	lastChain, refused := s.lastChainOf(route, request)
-	if refused = cmp.Or(route.validate(request), refused); refused != nil {
+	if refused := route.validate(request); refused != nil {
 		return prepared{}, refused
 	}
 
 	queue := queueOf(request)
 	submission := store.Submission{
-		Payment:      store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: lastChain, Caller: caller.Name},
+		Payment:      store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: s.lastChainOf(request), Caller: caller.Name},
 		Daily:        store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 		AccountDaily: store.Spending{Amount: orZero(caller.accountLimits.DailyAmount), Gas: orZero(caller.accountLimits.DailySponsoredGas)},
 	}

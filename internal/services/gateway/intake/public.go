@@ -148,8 +148,6 @@ func (s *Server) preparePublic(order client.Authorization) (prepared, *refusal) 
 	if refused != nil {
 		if refused.Code == payments.NeedsRecovery {
 			refused = refuse(payments.Unavailable, "", takesNoOrders)
-		} else if refused.Code == payments.InvalidSignature {
-			refused.Message = fmt.Sprintf("the key of %s did not sign this order, and a contract's orders are not sponsored", order.From)
 		}
 		return prepared{}, refused
 	}
@@ -167,6 +165,8 @@ func (s *Server) preparePublic(order client.Authorization) (prepared, *refusal) 
 // admitPublic is admit for strangers. They get half of a queue, which leaves room for the company's own orders.
 func (s *Server) admitPublic(route *Route, order client.Authorization, queue store.Queue, now time.Time) *refusal {
 	switch {
+	case !order.IsSignedByKey(route.Deployment):
+		return refuse(payments.InvalidSignature, "order.signature", "the key of %s did not sign this order, and a contract's orders are not sponsored", order.From)
 	case !slices.Contains(s.Public.Directions, order.Direction):
 		return refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
 	case s.queueExceeds(route, s.MaxQueue/2, queue, now), route.Backlog().IsUnwitnessed:

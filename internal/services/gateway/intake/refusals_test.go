@@ -67,7 +67,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 	for _, key := range []string{"", "caf\xe9", strings.Repeat("k", 256)} {
 		f.wantRefusal(key, f.send("all", create, key, textOf(toBob(5))), payments.InvalidRequest, "idempotency_key")
 	}
-	f.wantRefusal("forged", f.send("all", create, "key", strings.Replace(order, `"5"`, `"6"`, 1)), payments.InvalidSignature, "order.signature")
+	f.wantRefusal("forged", f.send("all", create, "forged", strings.Replace(order, `"5"`, `"6"`, 1)), payments.InvalidSignature, "order.signature")
 	f.wantRefusal("expired", f.send("all", create, "key", signed(func(a *client.Authorization) { a.ValidBefore = 1 })), payments.OrderExpired, "order.valid_before")
 	f.wantRefusal("large", f.send("all", create, "key", order+strings.Repeat(" ", maxOneBytes)), payments.TooLarge, "")
 	f.wantRefusal("none", f.send("all", create+"/batch", "", `{"payments": []}`), payments.InvalidRequest, "payments")

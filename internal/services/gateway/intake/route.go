@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -100,17 +101,24 @@ func (s *Server) checkAllOpen() (err error) {
 // route returns the one that has a name, or the network's first, if it is open.
 func (s *Server) route(name string) (*Route, *refusal) {
 	named, err := s.Network.Route(name)
-	if err != nil {
+	if name = strings.ToLower(name); err != nil && s.DB.HasRoute(name) {
+		return nil, notServed("route", name)
+	} else if err != nil {
 		return nil, invalid("route", "%v", err)
 	}
 	i := slices.IndexFunc(s.Routes, func(r *Route) bool { return r.Name == named.Name })
-	if i < 0 { // Another replica may have accepted the same request, so this is no refusal.
-		return nil, refuse(payments.Unavailable, "route", "this replica does not serve the route %s; ask one whose file has [route.%[1]s]", named.Name)
+	if i < 0 {
+		return nil, notServed("route", named.Name)
 	}
 	if err := s.Routes[i].checkOpen(); err != nil {
 		return nil, s.explain(err)
 	}
 	return s.Routes[i], nil
+}
+
+// notServed is no refusal, since another replica may have accepted the same request.
+func notServed(field, route string) *refusal {
+	return refuse(payments.Unavailable, field, "this replica does not serve the route %s; ask one whose file has [route.%[1]s]", route)
 }
 
 // routeOf is route for a request. An order that names none is for the one whose contract it was signed for.
@@ -125,7 +133,12 @@ func (s *Server) routeOf(request payments.Request) (*Route, *refusal) {
 			}
 		}
 	}
-	return s.route(request.Route)
+	route, refused := s.route(request.Route)
+	if refused != nil && refused.Code == payments.InvalidRequest {
+		// SECURITY: no route can store this refusal, and the request is paid if it arrives again once its route has been added.
+		refused = refuse(payments.Forbidden, "route", "%s", refused.Message)
+	}
+	return route, refused
 }
 
 // checkRoom refuses a payment whose queue is too long or has stopped, unless that is mostly the doing of other accounts.

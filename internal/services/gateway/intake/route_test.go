@@ -48,8 +48,11 @@ func TestARequestNamesItsRouteAndAKeyPaysOnOne(t *testing.T) {
 	f.wantRefusal("another route", post("key", toBob(1)), payments.IdempotencyConflict, "")
 	f.wantRefusal("one that is not served", post("new", on("dune", toBob(1))), payments.Unavailable, "route")
 	f.wantRefusal("another route's contract", post("vault", payments.Request{Recipient: laterRoute("dune").Ashgrove.Bridge, Amount: 1}), payments.InvalidRequest, "recipient")
-	for _, answer := range []*httptest.ResponseRecorder{post("new", on("elm", toBob(1))), f.send("all", "GET /v1/payments?route=elm", "", ""), f.send("all", "GET /v1/account?route=elm", "", "")} {
-		if f.wantRefusal("an unknown route", answer, payments.InvalidRequest, "route"); !strings.Contains(answer.Body.String(), "brindle, cedar, dune") {
+	for answer, code := range map[*httptest.ResponseRecorder]payments.Code{
+		post("new", on("elm", toBob(1))): payments.Forbidden, f.send("all", "GET /v1/payments?route=elm", "", ""): payments.InvalidRequest,
+		f.send("all", "GET /v1/account?route=elm", "", ""): payments.InvalidRequest,
+	} {
+		if f.wantRefusal("an unknown route", answer, code, "route"); !strings.Contains(answer.Body.String(), "brindle, cedar, dune") {
 			t.Errorf("the known routes are not listed in %s", answer.Body)
 		}
 	}

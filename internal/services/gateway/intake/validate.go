@@ -130,9 +130,6 @@ func (r *Route) validateOrder(request payments.Request) *refusal {
 		return invalid("order.bridge", "the contract that the order is signed for is required, and this bridge is %s", r.Deployment.End(order.Direction.Source()).Bridge)
 	case !order.FitsBatch():
 		return invalid("order.signature", "the signatures are too long for a batch")
-	case !request.ContractAccount && !order.IsSignedByKey(r.Deployment):
-		return refuse(payments.InvalidSignature, "order.signature",
-			"the key of %s did not sign this order; if that account is a contract, set contract_account", order.From)
 	}
 	return checkText("order.reference", request.Order.Reference, maxReferenceBytes)
 }
@@ -165,10 +162,13 @@ func checkText(field, text string, maxBytes int) *refusal {
 // have been accepted before, so the store applies this only to a new key.
 func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now time.Time) *refusal {
 	if r.Order != nil {
-		return s.admitOrder(route, *r.Order, now)
+		return cmp.Or(route.checkSigner(r), s.admitOrder(route, *r.Order, now))
 	}
 	if err := transfer.CheckReference(r.LedgerReference); err != nil {
 		return invalid("ledger_reference", "%v", err)
+	}
+	if r.Onward == route.Name {
+		return invalid("onward", "the payment's route is %s too; route names the ledger that it leaves, and onward the one that it reaches", route.Name)
 	}
 	if refused := s.checkFollowed("onward", r.Onward); refused != nil {
 		return refused
@@ -204,6 +204,15 @@ func (c *Caller) checkOwn(reference string) *refusal {
 	return nil
 }
 
+// checkSigner depends on the replica's file, since an order that names no route may be signed for one which that lacks.
+func (r *Route) checkSigner(request payments.Request) *refusal {
+	if order := request.Order; !request.ContractAccount && !order.IsSignedByKey(r.Deployment) {
+		return refuse(payments.InvalidSignature, "order.signature",
+			"the key of %s did not sign this order; if that account is a contract, set contract_account", order.From)
+	}
+	return nil
+}
+
 func (s *Server) admitOrder(route *Route, order client.Authorization, now time.Time) *refusal {
 	if err := transfer.CheckReference(order.Reference); err != nil {
 		return invalid("order.reference", "%v", err)
@@ -228,25 +237,24 @@ func (s *Server) admitOrder(route *Route, order client.Authorization, now time.T
 }
 
 // lastChainOf returns the chain ID of the ledger to which the treasury's own payment goes on, or zero.
-func (s *Server) lastChainOf(from *Route, r payments.Request) (uint64, *refusal) {
-	if r.Onward == "" {
-		return 0, nil
+func (s *Server) lastChainOf(r payments.Request) uint64 {
+	if last, err := s.Network.Route(r.Onward); err == nil && r.Onward != "" {
+		return last.Brindle.ChainID
 	}
-	last, err := s.Network.Route(r.Onward)
-	if err != nil {
-		return 0, invalid("onward", "%v", err)
-	} else if last.Name == from.Name {
-		return 0, invalid("onward", "the payment's route is %s too; route names the ledger that it leaves, and onward the one that it reaches", from.Name)
-	}
-	return last.Brindle.ChainID, nil
+	return 0
 }
 
 // checkFollowed refuses an onward payment whose end the gateway could not see. A last ledger that is only down refuses none.
 func (s *Server) checkFollowed(field, onward string) *refusal {
-	if onward != "" && !slices.ContainsFunc(s.Routes, func(r *Route) bool { return r.Name == onward }) {
-		return invalid(field, "this gateway has no [route.%s], so it could not follow the payment to that ledger", onward)
+	switch _, err := s.Network.Route(onward); {
+	case onward == "", slices.Contains(names(s.Routes), onward):
+		return nil
+	case s.DB.HasRoute(onward):
+		return notServed(field, onward)
+	case err != nil:
+		return invalid(field, "%v", err)
 	}
-	return nil
+	return invalid(field, "this gateway has no [route.%s], so it could not follow the payment to that ledger", onward)
 }
 
 // checkRecipient refuses the contracts of every route, since they share a home ledger.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -246,6 +247,26 @@ func (db *DB) servedRoutes() []*Store {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	return slices.Collect(maps.Values(db.served))
+}
+
+// HasRoute reports whether some replica has served a route, as of this process's last look at all routes. It makes no query.
+func (db *DB) HasRoute(name string) bool {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(db.served)), maps.Values(db.others)), func(s *Store) bool { return s.route.Name == name })
+}
+
+// ErrOtherReplica means that a request may be the one which another replica has stored under its key.
+var ErrOtherReplica = errors.New("the idempotency key has been used on a route that this replica does not serve; repeat the same request at another")
+
+// usedOn answers a candidate whose key another route has. One that this replica would refuse may be that route's own request.
+func (db *DB) usedOn(route int64, c *candidate) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if c.Refusal != nil && db.served[route] == nil {
+		return ErrOtherReplica
+	}
+	return fmt.Errorf("%w, on another route", ErrConflict)
 }
 
 // Ledger returns the name that one of the route's ledgers has in the network file.

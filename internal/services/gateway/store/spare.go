@@ -141,17 +141,14 @@ func (t *session) insertSpares(rows []row) {
 	t.insert("gateway_spare_keys", rows, "ON CONFLICT DO NOTHING")
 }
 
-var (
-	errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missing", errCorrupt)
-	errOtherRoute = fmt.Errorf("%w, on another route", ErrConflict)
-)
+var errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missing", errCorrupt)
 
 // checkNew is for a candidate whose key no payment or stub of this route has. It refuses one whose key is another route's.
 func (t *session) checkNew(c *candidate, earlier *precedents) error {
 	for _, id := range [...]ID{c.ID, c.twin} {
 		place := short(id[:])
 		if earlier.ofFirstRoute[place] {
-			c.answer.Err = errOtherRoute
+			c.answer.Err = t.store.usedOn(0, c)
 		}
 		_, isNoted := earlier.notes[place]
 		isFound := slices.ContainsFunc(earlier.made[id.Tag()], func(f Found) bool { return f.short() == place })
@@ -159,7 +156,7 @@ func (t *session) checkNew(c *candidate, earlier *precedents) error {
 			switch {
 			case s.kind == ofQuoted, s.kind == ofPayment && s.key != id.secondHalf(), s.kind == ofOtherKey && earlier.refusals[place] != nil:
 			case s.route != t.store.number:
-				c.answer.Err = errOtherRoute
+				c.answer.Err = t.store.usedOn(s.route, c)
 			case s.kind == ofPayment || !isNoted && !isFound:
 				return errKeyMissing
 			}
