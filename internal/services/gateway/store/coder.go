@@ -3,11 +3,8 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 )
-
-var errCorrupt = fmt.Errorf("%w: %s", ErrStale, isDamaged)
 
 // coder writes values to bytes, or reads them back, so that one function gives a format in both directions.
 type coder struct {

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+
+	"trestle.example/trestle/internal/plumbing/database"
 )
 
 const (
@@ -63,14 +65,21 @@ func (k kept) mostOf(r *run) int64 {
 func (s *Store) MergeIndexes(ctx context.Context) error { return s.mergeIndexes(ctx, false) }
 
 // mergeIndexes may also begin to sweep out what has been pruned.
-func (s *Store) mergeIndexes(ctx context.Context, isAfterPruning bool) (err error) {
-	for hasMore := true; hasMore && err == nil; isAfterPruning = false {
-		hasMore, err = s.stepIndexes(ctx, isAfterPruning)
+func (s *Store) mergeIndexes(ctx context.Context, isAfterPruning bool) error {
+	for lostAt := int64(-1); ; {
+		switch from, hasMore, err := s.stepIndexes(ctx, isAfterPruning); {
+		case database.IsRace(err) && from != lostAt: // Another replica has made that step meanwhile.
+			lostAt = from
+		case err != nil || !hasMore:
+			return err
+		default:
+			isAfterPruning = false
+		}
 	}
-	return err
 }
 
-func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (hasMore bool, _ error) {
+// stepIndexes also returns the sum of the versions that it began from.
+func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (from int64, hasMore bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
 	err := s.transact(ctx, indexLock(s.number), func(t *session) error {
@@ -85,6 +94,7 @@ func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (hasMore b
 		var hasChanged bool
 		for _, v := range views {
 			was := v.version
+			from += was
 			if err := v.step(isAfterPruning); err != nil {
 				return err
 			}
@@ -96,7 +106,7 @@ func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (hasMore b
 		}
 		return t.commit(nil)
 	})
-	return hasMore, err
+	return from, hasMore, err
 }
 
 // step folds the log if that is due, begins the merges that are due, and takes each merge one stride further.

@@ -32,7 +32,9 @@ func TestAnIndexFindsAllThatWasPostedWhileItIsMerged(t *testing.T) {
 				}
 				return nil
 			}), nil)
-			wasMerging = ok(f.stepIndexes(f.Context(), false)) || wasMerging
+			_, hasMore, err := f.stepIndexes(f.Context(), false)
+			f.is(err, nil)
+			wasMerging = wasMerging || hasMore
 			f.is(f.read(f.Context(), func(t *session) error {
 				for _, ix := range []index{records, searches} {
 					view, term := ok(t.openIndex(ix)), terms[draw.IntN(1+draw.IntN(len(terms)))]

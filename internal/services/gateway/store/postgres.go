@@ -83,7 +83,11 @@ func (t *postgresTransaction) run(how access, do func(transaction) error) error 
 		t.queue(nil, configure)
 		return do(t)
 	}
-	t.queue(nil, "BEGIN ISOLATION LEVEL READ COMMITTED")
+	level := "READ COMMITTED"
+	if how.hasOneSnapshot() {
+		level = "REPEATABLE READ"
+	}
+	t.queue(nil, "BEGIN ISOLATION LEVEL "+level)
 	t.queue(nil, beginWrite)
 	t.lock(how)
 	t.queue(nil, "SET LOCAL lock_timeout = '2s'") // Any later wait is for a commit's last moments, unless its replica has frozen.

@@ -81,7 +81,7 @@ func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error))
 	return result, err
 }
 
-// write runs do at most once, with the route's lock and its arrivals taken in, and commits the state, pages and events that it changed.
+// write runs do with the route's lock and its arrivals taken in, and commits the state, pages and events that it changed, at most once.
 // It returns once they are durable, and so is all that do has read.
 func (s *Store) write(ctx context.Context, do func(*session) error) error {
 	return s.writeAfter(ctx, func(*session) {}, do)

@@ -114,7 +114,7 @@ func OpenThrough(ctx context.Context, location string, route protocol.Route, tre
 }
 
 func openFailure(err error) error {
-	if database.IsCorrupt(err) || errors.Is(err, errCorrupt) {
+	if isDamage(err) {
 		err = damaged("a page or a row is corrupt")
 	}
 	return fmt.Errorf("open the gateway's database: %w", err)

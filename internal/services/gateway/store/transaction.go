@@ -3,10 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
-
-	"trestle.example/trestle/internal/plumbing/database"
 )
 
 // transaction hides the differences between the two databases. Statements are queued, and flush runs them in order, which
@@ -41,6 +38,10 @@ const eventsLock, feedsLock access = 1<<30 + 1, 1<<30 + 2
 func routeLock(number int64) access { return access(1 + number) }
 func indexLock(number int64) access { return access(1<<29 + number) }
 
+// hasOneSnapshot is for the index's lock, which does not hold off the route's writes. The snapshot can be older than the lock,
+// and the transaction then fails as a race if it changes what the last holder has.
+func (a access) hasOneSnapshot() bool { return indexLock(0) <= a && a < eventsLock }
+
 type scanner interface{ Scan(into ...any) error }
 
 // row is the shape of every table: some integers, and then bytes.
@@ -49,25 +50,21 @@ type row struct {
 	body     []byte
 }
 
-// transact rolls back what do has not committed.
+// transact rolls back what do has not committed. If do meets damage, it runs again, and the call fails whatever that finds.
 func (s *Store) transact(ctx context.Context, how access, do func(*session) error) error {
-	served, atStart := s.servedRoutes(), map[int64]int64{s.number: s.receipt.Load()}
-	for _, route := range served {
+	err := s.transactOnce(ctx, how, do)
+	if isDamage(err) {
+		return s.confirmDamage(ctx, how, do, err)
+	}
+	return err
+}
+
+func (s *Store) transactOnce(ctx context.Context, how access, do func(*session) error) error {
+	atStart := map[int64]int64{s.number: s.receipt.Load()}
+	for _, route := range s.servedRoutes() {
 		atStart[route.number] = route.receipt.Load()
 	}
-	run := func(tx transaction) error {
-		err := do((&session{transaction: tx, receiptsAtStart: atStart}).on(s))
-		if database.IsCorrupt(err) {
-			err = fmt.Errorf("%w: %w", errCorrupt, err)
-		}
-		if errors.Is(err, errCorrupt) { // Only a restore mends that, which takes all routes back.
-			for _, route := range served {
-				route.hasMetDamage.Store(true)
-				_ = route.noteFault(err)
-			}
-		}
-		return err
-	}
+	run := func(tx transaction) error { return do((&session{transaction: tx, receiptsAtStart: atStart}).on(s)) }
 	pool := s.db.Writer
 	if how == snapshot {
 		pool = s.db.Reader

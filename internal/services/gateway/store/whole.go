@@ -58,8 +58,6 @@ func (s *Store) checkOrigin(ctx context.Context) error {
 	})
 }
 
-const isDamaged = "a page or a row of it is corrupt, so restore a backup first"
-
 func damaged(sign string) error {
 	return fmt.Errorf("%w: it is damaged, or a mix of old and new data (%s); restore a backup into an empty folder or database, and run `trestle gateway recover`",
 		ErrForeign, sign)
