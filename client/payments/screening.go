@@ -25,6 +25,8 @@ type Candidate struct {
 	Speed          Speed              `json:"speed"`
 	Customer       common.Address     `json:"customer,omitzero"` // who signed the order, unless the treasury pays
 	Recipient      common.Address     `json:"recipient"`
+	Onward         string             `json:"onward,omitempty"`   // the route on whose ledger a payout pays its recipient, if it goes on
+	RefundTo       common.Address     `json:"refund_to,omitzero"` // who is paid on the home ledger if it cannot go on, unless that is its sender
 	Amount         protocol.Amount    `json:"amount"`
 	Reference      string             `json:"reference,omitempty"`
 	Metadata       map[string]string  `json:"metadata,omitempty"`

@@ -67,6 +67,10 @@ func (s *Sender) begin(round Round) {
 func (s *Sender) setAside() (mayGoOn bool) {
 	if s.round.DoneExcept == nil || s.config.Connections == 1 {
 		return false
+	} else if overdue := s.round.Overdue; !overdue.IsZero() && s.now().After(overdue) {
+		s.aside, s.pending = append(s.aside, s.pending...), nil
+		s.asideInARow.Add(1)
+		return true
 	}
 	isHeld := map[string]bool{}
 	s.pending = slices.DeleteFunc(s.pending, func(r *request) bool {

@@ -40,6 +40,8 @@ type Round struct {
 	Done func(context.Context) error
 	// DoneExcept, if it is set, takes the place of Done, and also keeps the requests that are set aside. Every event must then have a subject.
 	DoneExcept func(ctx context.Context, aside []Kept) error
+	// Overdue, with DoneExcept, is the time from which any failure sets the rest of the round aside, so that its source need not keep it.
+	Overdue time.Time
 }
 
 // Source is a webhook's queue.

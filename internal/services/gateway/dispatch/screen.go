@@ -182,10 +182,11 @@ func candidateOf(route string, p store.Payment) payments.Candidate {
 	c := payments.Candidate{
 		ID: p.ShownID().String(), IdempotencyKey: p.Key, Account: p.Account, Route: route, Created: p.Created,
 		Direction: p.Queue.Direction(), Speed: cmp.Or(r.Speed, payments.Standard),
-		Recipient: r.Recipient, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
+		Recipient: r.Recipient, Onward: r.Onward, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
 	}
 	if r.Order != nil {
 		c.Customer, c.Recipient, c.Amount = r.Order.From, r.Order.To, r.Order.Amount
+		c.Onward, c.RefundTo = r.Order.Onward, r.Order.RefundTo
 	}
 	return c
 }

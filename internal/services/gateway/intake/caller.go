@@ -20,6 +20,8 @@ type Caller struct {
 	// APIKey has the Account that the request acts for, which is "" for the company's own.
 	APIKey
 	credentials
+	// ownAccount is the key's, whichever it acts for.
+	ownAccount    string
 	accountLimits payments.Limits
 	// isUnconfirmed means that it is the owner, and may only manage accounts until it has confirmed them.
 	isUnconfirmed bool
@@ -95,7 +97,7 @@ func (s *Server) identifyWithin(ctx context.Context, given credentials, age time
 	if key == nil || !key.Revoked.IsZero() {
 		return nil, unauthorized
 	}
-	c := &Caller{APIKey: apiKeyOf(key), credentials: given, isUnconfirmed: all.isUnconfirmed(), server: s, all: all}
+	c := &Caller{APIKey: apiKeyOf(key), credentials: given, ownAccount: store.AccountNamed(key.Account), isUnconfirmed: all.isUnconfirmed(), server: s, all: all}
 	account := all.account(cmp.Or(given.actsFor, key.Account))
 	switch {
 	case c.isUnconfirmed && !c.IsOwner():

@@ -169,6 +169,7 @@ func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (p
 	queue := queueOf(request)
 	submission := store.Submission{
 		Payment:      store.Payment{Account: caller.Account, Key: key, Queue: queue, Request: request, LastChain: s.lastChainOf(request), Caller: caller.Name},
+		IsOnBehalf:   caller.ownAccount != caller.Account,
 		Daily:        store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas), Refusals: dailyRefusals},
 		AccountDaily: store.Spending{Amount: orZero(caller.accountLimits.DailyAmount), Gas: orZero(caller.accountLimits.DailySponsoredGas)},
 	}

@@ -39,6 +39,8 @@ func (s *Server) issueKey(ctx context.Context, input *accountChangeInput) (none 
 		return none, refused
 	}
 	after, err := s.edit(ctx, input.Repeatable, "key_issued", input.Account, func(account *store.Account, entry *payments.AccountChange) *refusal {
+		granted, inFile := request, cmp.Or(s.file.accounts[input.Account], new(store.Account)).Keys
+		granted.Limits = withLimitsOfName(request, slices.Concat(inFile, account.Keys))
 		if issued := slices.DeleteFunc(slices.Clone(account.Keys), func(k store.Key) bool { return k.InFile }); len(issued) >= mostKeys {
 			revoked := slices.IndexFunc(account.Keys, func(k store.Key) bool { return !k.InFile && !k.Revoked.IsZero() })
 			if revoked < 0 {
@@ -48,7 +50,7 @@ func (s *Server) issueKey(ctx context.Context, input *accountChangeInput) (none 
 		}
 		key := store.Key{Account: input.Account, Salt: rand.Text()}
 		key.SHA256 = HashSecret(issuedSecret(callerOf(ctx), key.Salt))
-		key.Key = payments.Key{ID: keyID(key.SHA256), KeyRequest: request, Created: entry.Created}
+		key.Key = payments.Key{ID: keyID(key.SHA256), KeyRequest: granted, Created: entry.Created}
 		account.Keys, entry.Key = append(account.Keys, key), &key.Key
 		return nil
 	}, request)
@@ -62,6 +64,21 @@ func (s *Server) issueKey(ctx context.Context, input *accountChangeInput) (none 
 	key := after.Keys[at]
 	key.Secret = issuedSecret(callerOf(ctx), key.Salt)
 	return key.Key, nil
+}
+
+// withLimitsOfName takes each limit that a request leaves out from the last key of its name.
+//
+// SECURITY: replacing a secret would otherwise drop the key's limits.
+func withLimitsOfName(request payments.KeyRequest, earlier []store.Key) payments.Limits {
+	for _, key := range slices.Backward(earlier) {
+		if own, old := request.Limits, key.Limits; key.Name == request.Name {
+			return payments.Limits{
+				MaxAmount: cmp.Or(own.MaxAmount, old.MaxAmount), DailyAmount: cmp.Or(own.DailyAmount, old.DailyAmount),
+				DailySponsoredGas: cmp.Or(own.DailySponsoredGas, old.DailySponsoredGas),
+			}
+		}
+	}
+	return request.Limits
 }
 
 func (s *Server) revokeKey(ctx context.Context, input *keyInput) (payments.Key, error) {

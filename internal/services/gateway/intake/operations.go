@@ -34,7 +34,8 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	api.OpenAPI().Paths[one.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Request](api)
 
 	many := operation(api, "createPayments", http.MethodPost, "/v1/payments/batch", "Make many payments, each with its own key and result")
-	many.MaxBodyBytes, many.Middlewares = maxManyBytes, inCallersTurn(manyAtOnce)
+	batches := make(turns, manyAtOnce)
+	many.MaxBodyBytes, many.Middlewares = maxManyBytes, holding(func(c *Caller) turns { return c.turnsOfKey(batches) })
 	handle(s, api, many, s.createMany, Pay, Sponsor)
 	api.OpenAPI().Paths[many.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Many](api)
 
@@ -111,13 +112,12 @@ func before(check func(context.Context) *refusal) func(huma.Context, func(huma.C
 	}
 }
 
-// inCallersTurn returns the middlewares that let a number of each API key's requests through at a time.
-func inCallersTurn(atOnce int) huma.Middlewares {
-	kind := make(turns, atOnce)
+// holding returns the middlewares with which a request has a turn from before its body is read until its answer is written.
+func holding(of func(*Caller) turns) huma.Middlewares {
 	return huma.Middlewares{
-		before(func(ctx context.Context) *refusal { return callerOf(ctx).turnsOfKey(kind).take(ctx) }),
+		before(func(ctx context.Context) *refusal { return of(callerOf(ctx)).take(ctx) }),
 		func(ctx huma.Context, next func(huma.Context)) {
-			defer callerOf(ctx.Context()).turnsOfKey(kind).end()
+			defer of(callerOf(ctx.Context())).end()
 			next(ctx)
 		},
 	}

@@ -128,8 +128,8 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 		APIKey: caller.Limits(), BrindleChainID: route.Brindle.ChainID, BackedToken: route.Brindle.Token,
 	}
 	account.APIKey.Scopes, account.Limits = caller.request().Scopes, caller.accountLimits
-	byKey, err := s.DB.SpentToday(ctx, caller.Account, caller.Name)
-	byAccount, other := s.DB.SpentToday(ctx, caller.Account, store.WholeAccount)
+	byKey, err := route.Store.SpentToday(ctx, caller.ownAccount, caller.Name)
+	byAccount, other := route.Store.SpentToday(ctx, caller.Account, store.WholeAccount)
 	if err := cmp.Or(err, other); err != nil {
 		return account, err
 	}

@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -47,15 +48,20 @@ func (s *Server) registerStatements(api huma.API) {
 	sums := operation(api, "getStatement", http.MethodGet, "/v1/statement", "A period's payments, gas and balances, summed")
 	handleWithin(s, api, sums, statementTimeout, inTurn(reads, s.statement), Read)
 
+	exports, ownExports := make(turns, exportsAtOnce), make(turns, ownExportsAtOnce)
+	exporting := slices.Concat(
+		holding(func(c *Caller) turns { return s.turnsOf(holder{like: ownExports, account: c.Account}) }), holding(func(*Caller) turns { return exports }))
 	missing := map[string]*huma.Param{missingHeader: {Description: "What the lines lack, in words. Absent if they are whole.", Schema: httpapi.SchemaOf[string](api)}}
 	asCSV := operation(api, "exportStatementCSV", http.MethodGet, "/v1/statement/lines.csv", "The payments and transactions that a statement counts, as CSV")
 	asCSV.Responses["200"] = &huma.Response{Description: "A header, and a row for each line.", Headers: missing, Content: map[string]*huma.MediaType{
 		contentTypes[payments.CSV]: {Schema: httpapi.SchemaOf[string](api)},
 	}}
+	asCSV.Middlewares = exporting
 	handleWithin(s, api, asCSV, statementTimeout, inTurn(reads, s.export(payments.CSV)), Read)
 
 	asJSON := operation(api, "exportStatementJSON", http.MethodGet, "/v1/statement/lines.json", "The payments and transactions that a statement counts")
 	asJSON.Responses["200"] = &huma.Response{Description: "All lines.", Headers: missing, Content: httpapi.JSONOf[[]payments.Line](api)}
+	asJSON.Middlewares = exporting
 	handleWithin(s, api, asJSON, statementTimeout, inTurn(reads, s.export(payments.JSON)), Read)
 }
 

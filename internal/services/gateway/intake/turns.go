@@ -12,6 +12,8 @@ const (
 	manyAtOnce = 8
 	// cancelsAtOnce bounds one API key's places in the queue for writes, where sealing and accepting wait too.
 	cancelsAtOnce = 4
+	// An export holds a few dozen batches in memory for as long as its reader takes. No account can have all turns.
+	exportsAtOnce, ownExportsAtOnce = 16, 4
 	// Requests share the database's readers with the sending of payments, which must never wait behind a crowd of them.
 	getsAtOnce, listsAtOnce, statementsAtOnce = 8, 3, 2
 )

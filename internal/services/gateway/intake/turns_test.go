@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/statement"
 )
 
 func TestBatchesWithoutBodiesKeepOutNoOtherAPIKey(t *testing.T) {
@@ -81,4 +82,36 @@ func TestOneAPIKeysCancellationsTakeTurns(t *testing.T) {
 		flood.Go(func() { f.send("limited", "POST /v1/payments/"+id+"/cancel", "", "") })
 	}
 	must.Get(f.as("all").Cancel(t.Context(), id))
+}
+
+// stalled is a reader that takes no answer until it is released.
+type stalled struct {
+	*httptest.ResponseRecorder
+	begun, released chan struct{}
+}
+
+func (s stalled) WriteHeader(int) {
+	s.begun <- struct{}{}
+	<-s.released
+}
+
+func TestAnExportKeepsItsTurnUntilItsAnswerIsWritten(t *testing.T) {
+	const path = "/v1/statement/lines.csv?from=2999-01-01&to=2999-01-02"
+	f := newFixture(t, func(o *Options) {
+		o.Routes[0].Books = &statement.Books{Store: o.Routes[0].Store}
+		o.APIKeys = append(o.APIKeys, APIKey{Name: "acme", Account: "acme", SHA256: HashSecret("acme"), Scopes: []Scope{Read}})
+	})
+	begun, released := make(chan struct{}), make(chan struct{})
+	var readers sync.WaitGroup
+	for range 4 {
+		request := httptest.NewRequest(http.MethodGet, path, nil)
+		request.Header.Set("Authorization", "Bearer acme")
+		readers.Go(func() { f.handler.ServeHTTP(stalled{httptest.NewRecorder(), begun, released}, request) })
+		<-begun
+	}
+	f.wantRefusal("a fifth", f.send("acme", "GET "+path, "", ""), payments.Unavailable, "")
+	f.wantRefusal("another account's", f.send("reader", "GET "+path, "", ""), payments.NotBooked, "")
+	close(released)
+	readers.Wait()
+	f.wantRefusal("a later one", f.send("acme", "GET "+path, "", ""), payments.NotBooked, "")
 }

@@ -42,7 +42,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, source{feed, h.events, h.Config}) })
+	sending.Go(func() { h.sender.Run(turn, source{feed, h.events, h.Config, h.overdueAfter}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -58,8 +58,9 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 // source is a webhook.Source and a webhook.Keeper. Its rounds need no salt, since no two events have one number.
 type source struct {
 	*store.Feed
-	events *stream
-	config Config
+	events       *stream
+	config       Config
+	overdueAfter time.Duration
 }
 
 // Next implements webhook.Source.
@@ -91,7 +92,7 @@ func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ erro
 	if err != nil {
 		return round, err
 	}
-	round.Events = make([]webhook.Event, len(events))
+	round.Events, round.Overdue = make([]webhook.Event, len(events)), events[0].created.Add(s.overdueAfter)
 	for i := range events {
 		round.Events[i] = events[i].Event
 		round.Events[i].IsBehind = behind.Bit(i) == 1

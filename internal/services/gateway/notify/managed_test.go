@@ -2,10 +2,12 @@ package notify
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,8 +83,48 @@ func TestTheOwnersWebhooksChangeWhileTheGatewayRuns(t *testing.T) {
 		a.Webhooks[1].URL, a.Webhooks[1].AllowPrivate = server.URL+"/takes", true
 	})
 	f.await("the events that the mended one had missed", func() bool { return taken.Load() == 30 && len(failures(registry)) == 4 })
-	f.delivered()
-	if ok(0, f.store.Prune(t.Context(), -time.Hour)); len(ok(f.store.Events(t.Context(), 0, 1))) > 0 {
-		t.Error("an account's webhook that is down keeps everyone's events")
+}
+
+func TestAWebhookThatIsDownPastTheRetentionLosesNoEventAndKeepsNobodyElses(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(http.ResponseWriter, int) {})
+	var isUp atomic.Bool
+	var mutex sync.Mutex
+	lives := map[string][]payments.Status{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isUp.Load() {
+			w.WriteHeader(http.StatusTooManyRequests) // This alone sets no request aside.
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, e := range ok(payments.VerifyWebhook(secret("own"), r.Header, ok(io.ReadAll(r.Body)))) {
+			if !slices.Contains(lives[e.Payment.ID], e.Payment.Status) {
+				lives[e.Payment.ID] = append(lives[e.Payment.ID], e.Payment.Status)
+			}
+		}
+	}))
+	defer server.Close()
+	f.manage("main", func(a *store.Account) {
+		a.Webhooks = []store.Webhook{{Webhook: payments.Webhook{Name: "down", URL: server.URL, AllowPrivate: true, Secret: secret("own")}}}
+	})
+	isPruned := func() bool {
+		ok(0, f.store.Prune(t.Context(), -time.Hour))
+		return len(ok(f.store.Events(t.Context(), 0, 1))) == 0
 	}
+	if f.pay("first", 20); isPruned() {
+		t.Fatal("events were pruned that the webhook has neither received nor set aside")
+	}
+	_, stop := f.start("replica", func(n *Notifier) { n.overdueAfter = 0 })
+	defer stop()
+	f.pay("second", 20)
+	f.await("the pruning of all events", isPruned)
+
+	isUp.Store(true)
+	f.pay("third", 1)
+	f.await("each payment's events in order", func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return len(lives) == 41 && !slices.ContainsFunc(slices.Collect(maps.Values(lives)), func(got []payments.Status) bool { return !slices.Equal(got, life[:]) })
+	})
 }

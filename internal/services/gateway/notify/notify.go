@@ -43,6 +43,8 @@ type Notifier struct {
 	registry    prometheus.Registerer
 	log         *slog.Logger
 	unlistedLag *prometheus.GaugeVec
+	// overdueAfter is how long a receiver that is down holds up the pruning of all accounts. Its own events are then copied aside.
+	overdueAfter time.Duration
 	// warning is for unlisted webhooks, and waiting for a database that is down.
 	warning, waiting rate.Sometimes
 }
@@ -52,7 +54,7 @@ func New(db *store.DB, configs []Config, replica string, log *slog.Logger, regis
 	n := &Notifier{db: db, log: log, warning: rate.Sometimes{Interval: reportEvery}, unlistedLag: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "trestle_gateway_unlisted_webhook_lag_seconds", Help: "The age of the oldest event that is kept for a webhook which this replica does not list.",
 	}, []string{"webhook"})}
-	n.replica, n.registry, n.waiting.Interval = replica, registry, 10*time.Second
+	n.replica, n.registry, n.waiting.Interval, n.overdueAfter = replica, registry, 10*time.Second, time.Hour
 	n.events = &stream{read: db.Events, reading: make(chan struct{}, 1)}
 	// However many webhooks have a backlog, they leave half of the cores to the payments.
 	n.cores = webhook.NewCores(max(runtime.GOMAXPROCS(0)/2, 1))

@@ -101,10 +101,13 @@ func (f *fixture) pay(prefix string, count int) {
 	}
 }
 
-func (f *fixture) start(replica string) (_ *prometheus.Registry, stop func()) {
+func (f *fixture) start(replica string, adjust ...func(*Notifier)) (_ *prometheus.Registry, stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	registry := prometheus.NewRegistry()
 	n := ok(New(f.store.DB, []Config{{Config: f.config}}, replica, slog.New(slog.DiscardHandler), registry))
+	for _, change := range adjust {
+		change(n)
+	}
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })
 	stop = func() { cancel(); running.Wait() }

@@ -23,6 +23,7 @@ const (
 type encoded struct {
 	number  int64
 	account string
+	created time.Time
 	webhook.Event
 }
 
@@ -99,7 +100,7 @@ func (s *stream) load(ctx context.Context, number int64, isWhole bool) ([]*encod
 	c := &chunk{after: number, events: make([]*encoded, len(events))}
 	for i := range events {
 		e := &events[i]
-		c.events[i] = &encoded{e.Number, e.Payment.Account, webhook.NewEvent(e.Payment.ID, e)}
+		c.events[i] = &encoded{e.Number, e.Payment.Account, e.Created, webhook.NewEvent(e.Payment.ID, e)}
 		c.bytes, number = c.bytes+len(c.events[i].JSON), e.Number
 	}
 

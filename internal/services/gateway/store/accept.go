@@ -29,6 +29,8 @@ type Submission struct {
 	Gas uint64
 	// Daily limits its Caller, and AccountDaily all of its account's. A field that is zero sets no limit.
 	Daily, AccountDaily Spending
+	// IsOnBehalf means that its Caller is a key of the company's own account, which acts for another.
+	IsOnBehalf bool
 	// IsPublic means that a stranger sent it, who must not be able to fill the disk with refusals.
 	IsPublic bool
 	// Refusal, if set, is the answer unless the key is known. It is for what must not refuse a retry, such as a full queue.
@@ -157,7 +159,7 @@ func (t *session) save(d *decision) {
 	t.saveSpares(d.spares)
 	t.saveRefusals(d.refusalRows)
 	t.saveHolds(d)
-	t.saveSpending(dayOf(t.now), d.allowances)
+	t.saveSpending(d.day, d.allowances)
 	t.saveArrival(&d.arrival)
 	t.sign()
 }
@@ -187,7 +189,7 @@ func (t *session) decide(c *candidate, d *decision) error {
 	}
 	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, c.claim, d.claimants), d.others.check(c), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
 	if c.answer.Err == nil && !c.isRecalled {
-		c.answer.Err = t.spend(c.Submission, d.allowances)
+		c.answer.Err = t.spend(c.Submission, d.day, d.allowances)
 	}
 	if c.answer.Err != nil {
 		t.refuse(c, d)

@@ -78,6 +78,12 @@ func (t *session) trueTime() (at int64, unconfirmed error) {
 	return c.now().UnixMicro(), nil
 }
 
+// today is the day of the limits. A database whose clock jumps opens no other.
+func (t *session) today() int64 {
+	at, _ := t.trueTime() // If the replica's clock has stood still, it names a day that it has seen.
+	return dayOf(cmp.Or(at, t.now))
+}
+
 // earliest is a time that has come by both the database's clock and the ledger's.
 func (t *session) earliest() int64 { return min(t.now, cmp.Or(t.store.ledgerTime.Load(), t.now)) }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/internal/plumbing/service"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -141,17 +139,15 @@ func TestALoneMachineThatBootsWithASlowClockDatesByTheLedgers(t *testing.T) {
 
 func TestAWrongClockOpensNoNewDay(t *testing.T) {
 	t.Parallel()
-	f := replicaOf(t, databasetest.Postgres(t))
-	var found error
-	for _, offset := range []string{"0", "2 days"} {
+	f, noon := replicaOf(t, databasetest.Postgres(t)), time.Now().Truncate(day).Add(2*day+day/2)
+	for i, offset := range []string{fmt.Sprint(int(time.Until(noon).Seconds()), " seconds"), "9 days"} {
 		f.setClock(offset)
-		f.ConfirmClock(time.Now(), time.Now())
+		f.ConfirmClock(noon, noon)
 		f.is(f.catchUp(t.Context()), nil)
-		f.ConfirmClock(time.Now(), time.Now())
+		f.ConfirmClock(noon, noon)
 		one := deposit(offset)
-		if one.Daily.Amount = 15 * protocol.Unit; f.accept(one)[0].Err == nil && offset != "0" {
-			found = errors.New("the key has spent two days' limits at once")
-		}
+		one.Daily.Amount = 15 * protocol.Unit
+		f.is(f.accept(one)[0].Err, []error{nil, ErrLimit}[i])
+		f.equal(ok(f.SpentToday(t.Context(), "", "app")).Amount, 10*protocol.Unit)
 	}
-	knownbug.Expect(t, "clock-2", "two days' limits", found)
 }

@@ -121,7 +121,7 @@ func (db *DB) editDirectory(ctx context.Context, edit *Edit, do func(t *session,
 
 var managedFeed = regexp.MustCompile(`^[^/]+/[^/]+@\d{16,}$`)
 
-// IsManagedFeed reports whether a name is the Feed of a Webhook. Such a position lasts as long as its Webhook, and does not hold up pruning.
+// IsManagedFeed reports whether a name is the Feed of a Webhook. Such a position lasts as long as its Webhook.
 func IsManagedFeed(name string) bool { return managedFeed.MatchString(name) }
 
 // matchFeeds starts each new webhook of an account after the newest event, and forgets those that it no longer has.

@@ -206,6 +206,9 @@ func TestNoRefusalOrEventRestsOnThePrimaryAlone(t *testing.T) {
 	if events, err := f.Events(f.brief(), 0, 1); err == nil {
 		t.Errorf("it shows %+v", events)
 	}
+	if events, err := f.EventsOf(f.brief(), "", 0, 1); err == nil {
+		t.Errorf("it shows an account %+v", events)
+	}
 	f.interruptCommit(byTerminating, func() error { return errOf(f.term.Seal(t.Context(), nil, []Verdict{{Seq: 2}})) })
 	if _, err := f.Cancel(f.brief(), IDOf("2")); err == nil || errors.Is(err, ErrNotCancellable) {
 		t.Errorf("it answers: %v", err)

@@ -17,6 +17,7 @@ type precedents struct {
 	isHeld     map[int64]bool // the claims of arrivals
 	others     otherRoutes
 	allowances allowances
+	day        int64 // of the allowances
 	// ofFirstRoute has the keys that route 0 has yet to give their spares.
 	ofFirstRoute map[int64]bool
 	losses       map[int64]bool // by route
@@ -37,7 +38,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	var ids, claims []int64
 	for _, c := range candidates {
 		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, mapped(c.claim.contested(c.Queue), claim.short)...)
-		earlier.allowances.of(c.Account, c.Caller)
+		earlier.allowances.ofKey(c.Submission)
 		earlier.allowances.of(c.Account, WholeAccount)
 	}
 	var withKeys, withClaims []Payment
@@ -60,9 +61,10 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 		return nil, err
 	case t.state.Stale != "":
 		return nil, t.state.checkFresh()
-	case dayOf(t.now) != day:
-		t.store.day.Store(dayOf(t.now))
-		t.queueSpending(dayOf(t.now), earlier.allowances)
+	}
+	if earlier.day = t.today(); earlier.day != day {
+		t.store.day.Store(earlier.day)
+		t.queueSpending(earlier.day, earlier.allowances)
 	}
 	isAllSpared := t.state.Unspared.Steps == 0
 	if t.store.number != 0 {

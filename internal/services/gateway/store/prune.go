@@ -14,7 +14,7 @@ const (
 )
 
 // Prune deletes the payments that ended longer ago than a retention, with their batches and events.
-// It keeps their keys, the payments in doubt, and what a file's webhook has yet to receive.
+// It keeps their keys, the payments in doubt, and what a webhook has neither received nor set aside.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 	err := s.writeWhile(ctx, func(t *session) (bool, error) {
@@ -53,7 +53,7 @@ func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 	hooks, err := t.allHooks()
 	if err != nil {
 		return false, err
-	} else if hooks = slices.DeleteFunc(hooks, func(h *hook) bool { return IsManagedFeed(h.Name) }); len(hooks) > 0 {
+	} else if len(hooks) > 0 {
 		var unsent int64
 		t.queueFirstEventAfter(&unsent, slices.MinFunc(hooks, func(a, b *hook) int { return cmp.Compare(a.Position, b.Position) }).Position)
 		if err := t.flush(); err != nil {

@@ -134,7 +134,7 @@ func (db *DB) CloseLimits(ctx context.Context, isClosed bool) error {
 		err = routes[i].write(ctx, func(t *session) error {
 			t.state.Unwitnessed.AtHome = cmp.Or(t.state.Unwitnessed.AtHome, t.now) // A copy from before a recovery does not judge that route's links.
 			if t.state.ClosedDay = 0; isClosed {
-				t.state.ClosedDay = dayOf(t.now)
+				t.state.ClosedDay = t.today()
 			}
 			return nil
 		})

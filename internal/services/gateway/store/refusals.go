@@ -135,7 +135,7 @@ func (t *session) refuse(c *candidate, d *decision) {
 	}
 	was := refused.standing
 	if was == unsaid {
-		if _, fits := d.allowances.of(c.Account, c.Caller).add(Spending{Refusals: 1}, c.Daily); !fits {
+		if _, fits := d.allowances.ofKey(c.Submission).add(Spending{Refusals: 1}, c.Daily); !fits {
 			c.answer.Err = fmt.Errorf("%w; this one would be refused because: %s", ErrManyRefusals, err.Error())
 			return
 		}

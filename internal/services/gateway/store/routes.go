@@ -232,7 +232,10 @@ func across[T any](ctx context.Context, db *DB, do func(routes []*session) (T, e
 		}
 		return t.commit(nil)
 	})
-	return result, err
+	if err != nil { // SECURITY: the standby may lack what has been read.
+		return *new(T), err
+	}
+	return result, nil
 }
 
 // views returns every route's Store.

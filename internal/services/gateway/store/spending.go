@@ -74,6 +74,14 @@ func (all allowances) of(account, caller string) *allowance {
 	return all[spender]
 }
 
+// ofKey is that of a submission's API key, whichever account it acts for.
+func (all allowances) ofKey(s Submission) *allowance {
+	if s.IsOnBehalf {
+		return all.of("", s.Caller)
+	}
+	return all.of(s.Account, s.Caller)
+}
+
 // add returns the sums with some more, and reports whether they are within some limits. Only then does it count them.
 func (a *allowance) add(more, limits Spending) (total Spending, fits bool) {
 	added, ceiling := a.added, a.ceiling
@@ -95,15 +103,15 @@ func (a *allowance) add(more, limits Spending) (total Spending, fits bool) {
 const WholeAccount = "[account]"
 
 // spend counts a submission against its caller's limits and its account's, unless it would pass one.
-func (t *session) spend(s Submission, all allowances) error {
+func (t *session) spend(s Submission, day int64, all allowances) error {
 	more, isLimited := Spending{Gas: s.Gas}, s.Daily.Gas != 0 || s.AccountDaily.Gas != 0
 	if s.Request.Order == nil {
 		more, isLimited = Spending{Amount: OrderOf(s.Request).Debit()}, s.Daily.Amount != 0 || s.AccountDaily.Amount != 0
 	}
-	if isLimited && t.state.ClosedDay == dayOf(t.now) {
+	if isLimited && t.state.ClosedDay == day {
 		return ErrLimitsClosed
 	}
-	key := all.of(s.Account, s.Caller)
+	key := all.ofKey(s)
 	before := *key
 	err := key.spend("the API key", more, s.Daily)
 	if err == nil && !s.IsRefill && !s.IsPublic {
@@ -165,11 +173,11 @@ func (t *session) saveSpending(day int64, all allowances) {
 }
 
 // SpentToday returns what counts against the daily limits of an account's API key, or of WholeAccount.
-func (db *DB) SpentToday(ctx context.Context, account, caller string) (Spending, error) {
-	return reading(ctx, db.base, func(t *session) (Spending, error) {
+func (s *Store) SpentToday(ctx context.Context, account, caller string) (Spending, error) {
+	return reading(ctx, s, func(t *session) (Spending, error) {
 		all := allowances{}
 		own := all.of(account, caller)
-		t.queueSpending(dayOf(t.now), all)
+		t.queueSpending(t.today(), all)
 		err := t.flush()
 		total, _ := own.add(Spending{}, Spending{})
 		return total, err
