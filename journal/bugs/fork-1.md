@@ -15,6 +15,8 @@ three blocks. For those behind, it sent the same bytes again, and returned the n
 - `offerAgain` outbids an accepted transaction that a node now refuses for too little gas, with a new estimate.
 - A transaction that was sent before the first header with Amsterdam's fields is offered again at that header, and not three blocks later. So the whole row misses one block.
 
+That was not enough on geth, or after a reorg: see [full-3](full-3.md).
+
 **Tried and dropped.** Giving each linked batch the gas that Amsterdam asks for its data, from the start, misses no block. But a batch of 1,000 then declared 2,091,032 gas and used 838,498, for ever, which takes
 room at the end of full blocks. `TestAChainFillsOneBlockAndSettlesOnlyOnceFinal` rightly failed.
 

@@ -110,9 +110,9 @@ func says(reason error) func(error) bool {
 	return func(refusal error) bool { return strings.HasPrefix(refusal.Error(), reason.Error()) }
 }
 
-// screen makes the refusals that no other validator can contradict.
+// screen makes the refusals that no other validator can contradict. Like geth, it does not check again what its pool holds, even after a fork.
 func (n *Node) screen(tx *types.Transaction) error {
-	if err := n.replica.Check(tx); err != nil {
+	if err := n.replica.Check(tx); err != nil && n.replica.Pool.Get(tx.Hash()) == nil {
 		return err
 	}
 	if n.replica.Dropped(tx.Hash()) {

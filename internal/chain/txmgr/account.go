@@ -68,6 +68,14 @@ type slot struct {
 	tx, floor  *types.Transaction
 	isAccepted bool   // A node has said that it took tx.
 	at         moment // when it last did
+	// isAmsterdam says under which rules tx got its gas limit.
+	isAmsterdam bool
+}
+
+// isOutdated reports whether a fork has changed the prices by which the slot's transaction got its gas limit. No block may be able to
+// hold it, and geth still keeps it, and answers "already known".
+func (s *slot) isOutdated(head ethrpc.Header) bool {
+	return s.tx != nil && s.isAmsterdam != head.IsAmsterdam
 }
 
 // position is a head, and the account's nonce there.

@@ -141,7 +141,7 @@ func (r *run) canRest(at position) bool {
 		return false
 	case r.slot == nil:
 		return !r.isOnce() && !r.account.hasRoom()
-	case r.slot.at.isAmsterdam != at.head.IsAmsterdam: // The new prices may have left its transaction short of gas.
+	case r.slot.isOutdated(at.head):
 		return false
 	}
 	return r.slot.isAccepted && at.included <= r.slot.nonce && !r.waitingSince(r.slot, at).hasWaited(at, bumpAfter)
@@ -247,7 +247,7 @@ func (r *run) resume(ctx context.Context, at position) error {
 		return nil
 	}
 	if r.slot.tx == nil {
-		r.slot.tx, r.slot.floor = last, last
+		r.slot.tx, r.slot.floor, r.slot.isAmsterdam = last, last, at.head.IsAmsterdam
 	}
 	return r.send(ctx, at)
 }
@@ -270,7 +270,9 @@ func (r *run) begin(ctx context.Context, at position) error {
 		}
 		err = r.account.offer(ctx, r.slot, d, false, r.signed)
 		if err == nil {
-			r.front.since = r.slot.at
+			if !r.isOrdered { // A Sequence has waited for what was ahead of it already.
+				r.front.since = r.slot.at
+			}
 			r.noteTaken()
 		}
 		if !ethrpc.IsRefusal(err) || ethrpc.IsUnderpriced(err) && !ethrpc.IsReplacementUnderpriced(err) {

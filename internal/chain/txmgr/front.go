@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core/types"
-
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
@@ -22,12 +20,11 @@ const (
 
 // moment is a ledger's height, and a time at which it was the newest.
 type moment struct {
-	block       uint64
-	time        time.Time
-	isAmsterdam bool
+	block uint64
+	time  time.Time
 }
 
-func momentAt(head ethrpc.Header) moment { return moment{head.Number, time.Now(), head.IsAmsterdam} }
+func momentAt(head ethrpc.Header) moment { return moment{head.Number, time.Now()} }
 
 func (m moment) hasWaited(at position, blocks uint64) bool {
 	return at.head.Number >= m.block+blocks || min(time.Since(m.time), time.Since(at.since)) >= time.Duration(blocks)*idleBlock
@@ -145,19 +142,17 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	isStuck := r.isStuck(s.nonce, at)
 	blocked := &BlockedError{r.account.key.Address(), s.nonce}
 	mayReplace := r.Replace != ReplaceNever && r.mayReplaceStuck(s, at)
-	offer := func(call Call) error {
-		d, err := r.account.draft(ctx, at.head, call)
-		if err == nil {
-			err = r.account.offer(ctx, s, d, mayReplace, func(*types.Transaction) error { return nil })
-		}
-		return err
-	}
 	switch {
 	case s.isAccepted: // A job that has ended left it, and said that it may still be included.
 		if !r.waitingSince(s, at).hasWaited(at, bumpAfter) {
 			return nil
 		}
-		err := r.account.offerAgain(ctx, s, at.head, r.howWaiting(s, at), mayReplace, func() error { return offer(callOf(s.tx)) })
+		err := r.account.offerAgain(ctx, s, at.head, r.howWaiting(s, at), mayReplace, func() error {
+			if s.isOutdated(at.head) {
+				return r.account.put(ctx, s, at.head, EmptyCall(), mayReplace)
+			}
+			return r.account.put(ctx, s, at.head, callOf(s.tx), mayReplace)
+		})
 		return r.nameBlocker(err, s, at)
 	case !isEmpty && !isStuck:
 		return nil
@@ -168,10 +163,35 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	case !mayReplace:
 		return blocked
 	}
-	if err = offer(EmptyCall()); err == nil {
-		r.account.mu.Lock()
-		defer r.account.mu.Unlock()
-		r.account.afterStuck = s.nonce + 1
+	if err := r.account.put(ctx, s, at.head, EmptyCall(), true); err != nil {
+		return err
+	}
+	r.account.mu.Lock()
+	r.account.afterStuck = s.nonce + 1
+	r.account.mu.Unlock()
+	if !r.isOrdered {
+		return nil
+	}
+	if r.slot != nil {
+		pending = r.slot.nonce
+	}
+	return r.account.withdraw(ctx, at.head, s.nonce+1, pending)
+}
+
+// withdraw puts an empty call in place of each transaction in a range of nonces that the account did not send. A Sequence does that
+// behind one that was stuck. They are an earlier program's copies of its calls, which would revert, or be stuck for a block each.
+func (a *Account) withdraw(ctx context.Context, head ethrpc.Header, from, before uint64) error {
+	d, err := a.draft(ctx, head, EmptyCall())
+	for err == nil {
+		s := a.takeBetween(from, before)
+		if s == nil {
+			break
+		}
+		if !s.isAccepted {
+			err = a.offer(ctx, s, d, true, unrecorded)
+		}
+		from = s.nonce + 1
+		a.release(s)
 	}
 	return err
 }

@@ -122,7 +122,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 		tx, err := submitter.submit(ctx, d.head, unsigned, fees)
 		switch {
 		case err == nil:
-			s.tx, s.floor, s.isAccepted, s.at = tx, tx, true, momentAt(d.head)
+			s.tx, s.floor, s.isAccepted, s.at, s.isAmsterdam = tx, tx, true, momentAt(d.head), d.head.IsAmsterdam
 			return nil
 		case errors.Is(err, errCannotPay) || IsStop(err):
 			s.floor = s.tx
@@ -131,7 +131,8 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 			if ethrpc.IsRefusal(err) {
 				a.nextVariant()
 			} else if tx != nil && !errors.Is(err, ErrTooMuchGas) {
-				s.tx, s.isAccepted = tx, false // It may be in a mempool, so it goes again as it is until a node says.
+				// It may be in a mempool, so it goes again as it is until a node says.
+				s.tx, s.isAccepted, s.isAmsterdam = tx, false, d.head.IsAmsterdam
 			}
 			s.floor = s.tx // Only an offer that is taken, or underpriced, makes the next one dearer.
 			return err
@@ -156,7 +157,7 @@ func (a *Account) nextVariant() {
 // offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If they have taken it, and it offers less
 // than the market asks or may be passed over for its price, a new one with a higher fee takes its place, provided the key can pay that.
 func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, wait waiting, mayReplace bool, offer func() error) error {
-	if s.tx == nil {
+	if s.tx == nil || s.isOutdated(head) {
 		return offer()
 	}
 	isOutbid := false
@@ -189,8 +190,8 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, w
 		return err
 	case ethrpc.IsUnderpriced(err) || ethrpc.IsOverFeeCap(err):
 		return offer()
-	case ethrpc.IsGasTooLow(err) && s.isAccepted:
-		s.floor = raised(s.tx) // A fork has raised its price. No block can hold it, but it still has its place in the mempools.
+	case ethrpc.IsGasTooLow(err):
+		s.floor = raised(s.tx) // Its data has become dearer. No block can hold it, but it may still have its place in the mempools.
 		return offer()
 	case ethrpc.IsRefusal(err) && !s.isAccepted:
 		s.floor = nil // No block will pass it over, and no node is known to have it.
@@ -207,17 +208,24 @@ func (a *Account) Put(ctx context.Context, nonce uint64, call Call) error {
 	if err != nil {
 		return err
 	}
-	d, err := a.draft(ctx, at.head, call)
-	if err != nil {
-		return err
-	}
 	s := a.take(nonce)
 	if s == nil {
 		return fmt.Errorf("a call that is still under way has nonce %d", nonce)
 	}
 	defer a.release(s)
-	return a.offer(ctx, s, d, true, func(*types.Transaction) error { return nil })
+	return a.put(ctx, s, at.head, call, true)
 }
+
+// put offers a call that belongs to no job.
+func (a *Account) put(ctx context.Context, s *slot, head ethrpc.Header, call Call, mayReplace bool) error {
+	d, err := a.draft(ctx, head, call)
+	if err != nil {
+		return err
+	}
+	return a.offer(ctx, s, d, mayReplace, unrecorded)
+}
+
+func unrecorded(*types.Transaction) error { return nil }
 
 // EmptyCall only uses up a nonce. It does not go to the account itself, whose EIP-7702 code might run and revert.
 func EmptyCall() Call { return Call{To: new(common.Address)} }

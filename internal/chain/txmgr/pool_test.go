@@ -40,6 +40,7 @@ type pool struct {
 	gasUsed, maxGas   uint64 // likewise
 	isAlone           bool
 	leastGas          uint64
+	checksKnown       bool // Unlike geth, it checks a transaction that it holds again.
 	refuse            func(tx *types.Transaction, included uint64) error
 	hidesReceipts     bool
 	hidesPending      bool
@@ -220,6 +221,8 @@ func (p *pool) Send(_ context.Context, tx *types.Transaction) error {
 		p.offered = append(p.offered, tx)
 		included, old := uint64(len(p.tip().txs)), p.pending[tx.Nonce()]
 		switch {
+		case old != nil && old.Hash() == tx.Hash() && !p.checksKnown:
+			return none, refusal("already known")
 		case p.isShortOfGas(tx):
 			return none, refusal("insufficient gas for floor data gas cost")
 		case tx.Nonce() < included:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
@@ -181,13 +180,7 @@ func (l *line) fillGaps(ctx context.Context, at position, open []*orderedRun, en
 			return nil
 		}
 		s.isAccepted = false
-		err = l.account.offerAgain(ctx, s, at.head, waitsItsTurn, false, func() error {
-			d, err := l.account.draft(ctx, at.head, EmptyCall())
-			if err != nil {
-				return err
-			}
-			return l.account.offer(ctx, s, d, false, func(*types.Transaction) error { return nil })
-		})
+		err = l.account.offerAgain(ctx, s, at.head, waitsItsTurn, false, func() error { return l.account.put(ctx, s, at.head, EmptyCall(), false) })
 		if l.account.release(s); err != nil {
 			return err
 		}
