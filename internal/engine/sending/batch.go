@@ -108,35 +108,48 @@ func withShortestLifetime(orders []Order) []Order {
 // groupsOf makes a group of each run of texts in a lane, and of each run of consecutive numbers in a lane. The texts keep their
 // order, because callers match a batch's transfers by position. The numbers ascend, which is the order in which they cost least.
 func groupsOf(limits protocol.LaneLimits, orders []Order) []bindings.Group {
-	untagged := make([]LinkedOrder, len(orders))
-	for i, order := range orders {
-		untagged[i] = LinkedOrder{To: order.To, Amount: order.Amount, Ref: order.Ref()}
-	}
-	groups, _ := taggedGroupsOf(limits, untagged)
+	groups, _ := taggedGroupsOf(limits, linkedOf(orders))
 	return groups
 }
 
 // taggedGroupsOf is groupsOf, and also returns the tags in the order of the groups.
 func taggedGroupsOf(limits protocol.LaneLimits, orders []LinkedOrder) (groups []bindings.Group, tags []byte) {
-	numbered := slices.DeleteFunc(slices.Clone(orders), LinkedOrder.isText)
-	slices.SortFunc(numbered, func(a, b LinkedOrder) int { return a.Ref.Cmp(b.Ref) })
-	orders = append(slices.DeleteFunc(slices.Clone(orders), func(o LinkedOrder) bool { return !o.isText() }), numbered...)
-	continues := func(before, o LinkedOrder) bool {
-		return limits.LaneOf(o.Amount) == limits.LaneOf(before.Amount) && (o.isText() || o.Ref == protocol.RefPlus(before.Ref, 1))
-	}
-	for i, order := range orders {
-		if i == 0 || !continues(orders[i-1], order) {
-			groups = append(groups, bindings.Group{})
+	sorted := make([]LinkedOrder, 0, len(orders))
+	for _, indexes := range groupIndexes(limits, orders) {
+		var group bindings.Group
+		for _, i := range indexes {
+			if orders[i].isText() {
+				group.Texts = append(group.Texts, orders[i].Ref[:]...)
+			} else {
+				group.FirstRef = orders[indexes[0]].Ref
+			}
+			group.Payments, sorted = protocol.AppendPayment(group.Payments, orders[i].To, orders[i].Amount), append(sorted, orders[i])
 		}
-		group := &groups[len(groups)-1]
-		if order.isText() {
-			group.Texts = append(group.Texts, order.Ref[:]...)
-		} else if len(group.Payments) == 0 {
-			group.FirstRef = order.Ref
-		}
-		group.Payments = protocol.AppendPayment(group.Payments, order.To, order.Amount)
+		groups = append(groups, group)
 	}
-	return groups, packTags(orders)
+	return groups, packTags(sorted)
+}
+
+// groupIndexes returns the indexes of each group's orders. Orders that have their lots stay in those groups.
+func groupIndexes(limits protocol.LaneLimits, orders []LinkedOrder) (groups [][]int) {
+	var texts, numbered []int
+	for i := range orders {
+		if orders[i].isText() {
+			texts = append(texts, i)
+		} else {
+			numbered = append(numbered, i)
+		}
+	}
+	slices.SortFunc(numbered, func(a, b int) int { return orders[a].Ref.Cmp(orders[b].Ref) })
+	var before *LinkedOrder
+	for _, i := range append(texts, numbered...) {
+		o := &orders[i]
+		if before == nil || o.group != before.group || limits.LaneOf(o.Amount) != limits.LaneOf(before.Amount) || !o.isText() && o.Ref != protocol.RefPlus(before.Ref, 1) {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1], before = append(groups[len(groups)-1], i), o
+	}
+	return groups
 }
 
 // gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get

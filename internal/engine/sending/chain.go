@@ -66,9 +66,9 @@ func (ch *Chain) End() reading.LinkHash {
 }
 
 // Add queues a batch for Run, and keeps its slice. If the ledger would reject some of its orders by the time it is sent, it goes without them,
-// and without any that no longer fit.
+// and without any that no longer fit. Fast deposits are left out only as whole lots.
 // Once its link is in a final block, Run calls settled with the indexes of the orders that it did not pay, and never will.
-// Orphans says whether a copy that a reorg has dropped had them delivered.
+// Orphans says whether a copy that a reorg has dropped had them delivered, and FillsOf whether it had them filled.
 func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	switch {
 	case batch.Link.ID == common.Hash{}:
@@ -130,11 +130,12 @@ func (ch *Chain) GiveWay() {
 	}
 }
 
-// givesWay reports whether GiveWay covers an open batch, or one without orders follows it.
-func (ch *Chain) givesWay(b *openBatch) bool {
+// givesWay reports whether GiveWay covers an open batch, or one without orders follows it and it has no cause to wait.
+func (ch *Chain) givesWay(b *openBatch, waits func() bool) bool {
 	ch.mu.Lock()
-	defer ch.mu.Unlock()
-	return slices.ContainsFunc(ch.open[slices.Index(ch.open, b):], func(later *openBatch) bool { return later == ch.yielding || len(later.Orders) == 0 })
+	rest, yielding := ch.open[slices.Index(ch.open, b):], ch.yielding
+	ch.mu.Unlock()
+	return slices.Contains(rest, yielding) || slices.ContainsFunc(rest, func(later *openBatch) bool { return len(later.Orders) == 0 }) && !waits()
 }
 
 // Trouble returns what kept Run's last attempt from sending a batch, or nil.

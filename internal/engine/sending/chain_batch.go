@@ -26,6 +26,8 @@ const (
 	gasPerGroup, gasPerSkip = 17_000, 23_000
 	// leastGasCap bounds how small a node that lies can make the batches.
 	leastGasCap = 2_000_000
+	// repayWithin is how long a filled lot holds up its chain, for lack of funds or in a pause.
+	repayWithin = 30 * time.Minute
 )
 
 // LinkedOrder is a payment of a LinkedBatch. Consecutive numbers, in a series for each lane, cost the least gas.
@@ -36,6 +38,8 @@ type LinkedOrder struct {
 	Ref    common.Hash // as Reference.Ref gives it
 	// Tail, unless it is zero, is logged too. Among millions of payments, four bytes do not tell one from all others.
 	Tail reading.Tag
+
+	lotted
 }
 
 // LinkedBatch is orders that one transaction of a Chain pays: deposits on Ashgrove, and burns on Brindle.
@@ -196,7 +200,7 @@ func (ch *Chain) stepFor(ctx context.Context, at *reading.View, b *openBatch, ah
 	}
 	if len(b.Orders) > 0 {
 		next, err := ch.payingStep(ctx, at, state, b, ahead)
-		if !errors.Is(err, reading.ErrRefused) || !ch.givesWay(b) {
+		if !errors.Is(err, reading.ErrRefused) || !ch.givesWay(b, func() bool { return ch.owesFiller(ctx, at, b, b.inLots(ch, state)) }) {
 			return next, err
 		}
 	}
@@ -219,13 +223,14 @@ func (ch *Chain) payingStep(ctx context.Context, at *reading.View, state reading
 		}
 	}
 	due := b.LinkedBatch
+	due.Orders = b.inLots(ch, state)
 	// SECURITY: a repair keeps what a dropped transfer delivered, and frees its number. The same order would be delivered again.
 	if b.Delivered != nil && !b.Instant && state.RepairedAt > b.After {
 		isDelivered, err := b.Delivered(ctx, state.RepairedAt)
 		if err != nil {
 			return step{}, err
 		}
-		due.Orders = slices.DeleteFunc(slices.Clone(b.Orders), func(o LinkedOrder) bool { return isDelivered[o.Ref] })
+		due.Orders = slices.DeleteFunc(slices.Clone(due.Orders), func(o LinkedOrder) bool { return isDelivered[o.Ref] })
 	}
 	next, err := ch.estimated(ctx, at, due)
 	if !ethrpc.IsRevert(err) {
@@ -241,15 +246,42 @@ func (ch *Chain) payingStep(ctx context.Context, at *reading.View, state reading
 	}
 	payable := due
 	payable.Orders, payable.Notes = nil, nil
+	var short []LinkedOrder
 	for i, verdict := range verdicts {
 		if verdict.Err == nil {
 			payable.Orders = append(payable.Orders, due.Orders[i])
+		} else if verdict.Obstacle == FundsShort {
+			short = append(short, due.Orders[i])
 		}
+	}
+	if ch.owesFiller(ctx, at, b, short) {
+		return step{}, reading.Refuse("%s lacks the funds for fast deposits that a filler has already paid, and that a reorg has dropped", ch.key.Address())
 	}
 	if next, err = ch.estimated(ctx, at, payable); ethrpc.IsRevert(err) {
 		err = rejection(at, err)
 	}
 	return next, err
+}
+
+func (b *openBatch) inLots(ch *Chain, state reading.LedgerState) []LinkedOrder {
+	return inLots(state.Limits(), ch.key.Address(), b.offer(), b.Orders)
+}
+
+// owesFiller reports whether a batch should wait for some of its orders, since only they can repay a filler. Nobody is paid twice if it does not.
+func (ch *Chain) owesFiller(ctx context.Context, at *reading.View, b *openBatch, orders []LinkedOrder) bool {
+	if b.FillFeeBps == 0 || len(orders) == 0 {
+		return false
+	}
+	planned, err := at.Header(ctx, b.After)
+	if err != nil || at.Head.Time > planned.Time+uint64(repayWithin.Seconds()) {
+		return false
+	}
+	destination, err := ch.client.Destination(protocol.Deposits).LookAnyway(ctx)
+	if err != nil {
+		return false
+	}
+	open, _ := readOpenFills(ctx, destination, orders)
+	return slices.ContainsFunc(orders, open.has)
 }
 
 // estimated returns the call of all or part of a batch. That reverts until the batch before it has run, so the estimate is of a call that follows
@@ -266,7 +298,8 @@ func (ch *Chain) estimated(ctx context.Context, at *reading.View, b LinkedBatch)
 		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
 	}
 	mostGas := ch.mostGas(at)
-	b.Orders = fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas)
+	// SECURITY: a part of a lot is another lot, whose mint would go to recipients whom a filler may have paid.
+	b.Orders = wholeLots(fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas))
 	orders, texts := ch.unpack(b)
 	found, err := at.LookUpTexts(ctx, texts)
 	if err != nil {

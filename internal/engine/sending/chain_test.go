@@ -106,7 +106,7 @@ func (c *chained) add(chain *Chain, batches int, size uint64, instant bool) {
 	for range batches {
 		batch := LinkedBatch{Link: reading.NewLink(chain.End()), Instant: instant}
 		for i, o := range numbered(c.side.Outbound(), "chain", c.numbers, size) {
-			batch.Orders = append(batch.Orders, LinkedOrder{o.To, reading.Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)}, o.Amount, o.Ref(), reading.Tag{byte(len(c.batches) % 2 * i)}})
+			batch.Orders = append(batch.Orders, LinkedOrder{To: o.To, Tag: reading.Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)}, Amount: o.Amount, Ref: o.Ref(), Tail: reading.Tag{byte(len(c.batches) % 2 * i)}})
 		}
 		c.numbers, c.batches = c.numbers+size, append(c.batches, batch)
 		c.addTo(chain, len(c.batches)-1)
@@ -303,7 +303,7 @@ func TestABatchThatRevertsGoesAgainWithoutItsBadOrders(t *testing.T) {
 		for i, skipped := range []int{1, 1, 0} {
 			batch := c.batches[i]
 			isSame := slices.EqualFunc(links[i].Payments, batch.Orders[skipped:], func(p reading.TaggedPayment, o LinkedOrder) bool {
-				return o == LinkedOrder{p.To, p.Tag, p.Amount, p.Ref, p.Tail} && p.Instant == batch.Instant
+				return o == LinkedOrder{To: p.To, Tag: p.Tag, Amount: p.Amount, Ref: p.Ref, Tail: p.Tail} && p.Instant == batch.Instant
 			})
 			if !isSame || links[i].Previous.Hash != batch.Link.Previous {
 				c.t.Errorf("batch %d reads back as %+v", i, links[i])

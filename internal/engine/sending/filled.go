@@ -73,16 +73,8 @@ func lotsAt(feeBps uint16, limits protocol.LaneLimits, from common.Address, orde
 		order.Fast, order.FillFeeBps = true, feeBps
 		offered[i] = LinkedOrder{To: order.To, Amount: min(order.asSent().Amount, limits.Max()), Ref: refs[i]}
 	}
-	groups, _ := taggedGroupsOf(limits, offered)
-	for _, group := range groups {
-		first := 0
-		for payments := range slices.Chunk(group.Payments, protocol.LotSize*protocol.PaymentSize) {
-			ref := protocol.RefPlus(group.FirstRef, uint64(first))
-			if len(group.Texts) > 0 {
-				ref = common.Hash(group.Texts[first*common.HashLength:])
-			}
-			ids, first = append(ids, protocol.LotID(from, ref, protocol.Offer{FeeBps: feeBps, FillBy: fillBy}, payments)), first+protocol.LotSize
-		}
+	for _, lot := range lotsOf(limits, offered) {
+		ids = append(ids, lotID(from, protocol.Offer{FeeBps: feeBps, FillBy: fillBy}, offered, lot))
 	}
 	return ids
 }

@@ -61,27 +61,65 @@ func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []
 			return err
 		}
 	}
-	return d.send(ctx, direction, rows, size)
+	var batches errgroup.Group
+	fresh, lots := those(rows, func(row *Row) bool { return row.lot == nil }), lotsAmong(rows)
+	if len(fresh) > 0 {
+		size = cmp.Or(fresh[0].run.lots.mostRows, size)
+	}
+	batches.Go(func() error { return d.resend(ctx, lots) })
+	batches.Go(func() error { return d.send(ctx, direction, fresh, size) })
+	return batches.Wait()
 }
 
 // send sends batches of a size at once, and halves any that the nodes find too large.
 func (d direct) send(ctx context.Context, direction protocol.Direction, rows []*Row, size int) error {
 	var batches errgroup.Group
 	for part := range slices.Chunk(rows, size) {
-		orders := ordersOf(part, direction)
-		slices.SortStableFunc(orders, func(a, b client.Order) int { return cmp.Compare(a.Amount, b.Amount) }) // Each change of lane costs gas.
 		batches.Go(func() error {
-			_, err := d.bridge.SendBatch(ctx, d.key, orders)
-			for _, row := range part {
-				if !errors.Is(err, client.ErrRefused) {
-					row.mayBeSent, row.isOnlyForetold = true, false
-				}
+			sorted := slices.Clone(part)
+			slices.SortStableFunc(sorted, func(a, b *Row) int { return cmp.Compare(a.Amount, b.Amount) }) // Each change of lane costs gas.
+			run := part[0].run
+			lots, err := run.recordLots(ctx, sorted)
+			if err != nil {
+				return err
 			}
-			if errors.Is(err, client.ErrTooLarge) && len(part) > 1 {
-				return d.send(ctx, direction, part, (len(part)+1)/2)
+			if err = d.sendBatch(ctx, sorted, direction); errors.Is(err, client.ErrRefused) {
+				run.forgetLots(lots...)
+				lots = nil
+			}
+			switch {
+			case !errors.Is(err, client.ErrTooLarge) || len(part) == 1:
+				return err
+			case len(lots) > 0: // SECURITY: a node may have taken it all the same.
+				return d.resend(ctx, lots)
+			}
+			return d.send(ctx, direction, part, (len(part)+1)/2)
+		})
+	}
+	return batches.Wait()
+}
+
+// resend sends each lot as it was, which repays any filler that has paid it. One that is too large is left to reviewLots.
+func (d direct) resend(ctx context.Context, lots []*lot) error {
+	var batches errgroup.Group
+	for _, l := range lots {
+		batches.Go(func() error {
+			err := d.sendBatch(ctx, l.rows, protocol.Deposits)
+			if l.isTooLarge = errors.Is(err, client.ErrTooLarge) && len(l.rows) > 1; l.isTooLarge {
+				return nil
 			}
 			return err
 		})
 	}
 	return batches.Wait()
+}
+
+func (d direct) sendBatch(ctx context.Context, rows []*Row, direction protocol.Direction) error {
+	_, err := d.bridge.SendBatch(ctx, d.key, ordersOf(rows, direction))
+	for _, row := range rows {
+		if !errors.Is(err, client.ErrRefused) {
+			row.mayBeSent, row.isOnlyForetold = true, false
+		}
+	}
+	return err
 }

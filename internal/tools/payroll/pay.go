@@ -39,6 +39,12 @@ func (r *Run) Pay(ctx context.Context) error {
 
 // settle offers what the ledger does not show and looks again, until all rows have ended. That also covers a reorg.
 func (r *Run) settle(ctx context.Context) error {
+	if err := r.readLots(); err != nil {
+		return err
+	}
+	if err := r.reviewLots(ctx); err != nil {
+		return err
+	}
 	waiting := those(r.sorted, isPending)
 	active := those(r.sorted, func(row *Row) bool { return !isPending(row) && !row.hasEnded() })
 	progress := reporter{Run: r}
@@ -48,11 +54,14 @@ func (r *Run) settle(ctx context.Context) error {
 			return err
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
-		offered := those(active, isPending)
+		offered := r.lots.sendable(those(active, isPending))
 		r.foretell(offered, waiting)
 		failure := r.Channel.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)
 		if err := r.look(ctx, active); err != nil {
+			return err
+		}
+		if err := r.reviewLots(ctx); err != nil {
 			return err
 		}
 		if failure == nil || len(those(offered, isPending)) < len(offered) {

@@ -61,6 +61,7 @@ type Run struct {
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
 	// few blocks, however the file is reordered.
 	sorted []*Row
+	lots   lotBook
 }
 
 // Lock keeps other runs off a file and its results.

@@ -78,6 +78,7 @@ type Row struct {
 	mayBeSent      bool    // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool    // the payer has made this very payment in the other direction
 
+	lot             *lot // in which it may have been filled
 	left            departure
 	landmarks       []landmark         // all that earlier runs gave it, on whichever deployment
 	isSeenFinal     bool               // this run has seen its payment final
