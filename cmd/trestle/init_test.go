@@ -118,7 +118,7 @@ func TestAGatewayGetsReplicatedPostgresUnlessItAsksForOneDisk(t *testing.T) {
 		return path
 	}
 	expectInFile(t, initGateway("usual"), "\ndatabase = \"postgres://")
-	expectInFile(t, filepath.Join(folder, "usual.patroni.yml"), "synchronous_mode: true", "synchronous_mode_strict: true", "data-checksums", "\netcd:\n")
+	expectInFile(t, filepath.Join(folder, "usual.patroni.yml"), "synchronous_mode: true", "synchronous_mode_strict: true", "max_connections: 500", "data-checksums", "\netcd:\n")
 	expectInFile(t, initGateway("small", "--one-disk"), "\ndata_dir = ")
 	if files := must.Get(os.ReadDir(folder)); len(files) != 3 {
 		t.Errorf("it wrote %v", files)

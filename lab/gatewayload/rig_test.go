@@ -161,7 +161,8 @@ func (r *rig) startReplicas() {
 	for i := range r.replicas {
 		public, ops := fmt.Sprint("127.0.0.1:", *basePort+240+2*i), fmt.Sprint("127.0.0.1:", *basePort+241+2*i)
 		text := strings.NewReplacer(strings.TrimPrefix(r.gateway.URL, "http://"), public, strings.TrimPrefix(r.gateway.Control, "http://"), ops).Replace(r.labConfig())
-		for name, line := range map[string]string{"data_dir|database": "database = '" + location + "'", "float": "float = '0'", "send_rate": "send_rate = 100_000"} {
+		database := fmt.Sprintf("database = '%s'\none_disk = %v", location, !r.hasPatroni)
+		for name, line := range map[string]string{"data_dir|database": database, "float": "float = '0'", "send_rate": "send_rate = 100_000"} {
 			text = regexp.MustCompile(`(?m)^(`+name+`) = .*$`).ReplaceAllLiteralString(text, line)
 		}
 		path := fmt.Sprintf("%s/replica-%d.toml", r.gateway.Dir, i)

@@ -70,7 +70,7 @@ func (w *wiring) gatewayConfig(m Member) any {
 	config.Deployment, config.DataDir, config.Key = shared(networkFile), dataDir, w.keyConfig(TreasuryKey)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	if w.Scenario.Gateway.Database != scenario.SQLite {
-		config.DataDir, config.Database = "", w.databaseURL(m)
+		config.DataDir, config.Database, config.OneDisk = "", w.databaseURL(m), w.Scenario.Gateway.Database != scenario.Patroni
 	}
 	for n, secret := range w.APIKeys() {
 		key := intake.APIKey{Name: "lab", SHA256: intake.HashSecret(secret), Scopes: intake.Scopes}

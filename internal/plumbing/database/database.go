@@ -56,6 +56,9 @@ func IsPostgres(location string) bool {
 	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
 }
 
+// mostIdle gives a server back the connections that only a burst needed, since all replicas share its max_connections.
+const mostIdle = 10 * time.Second
+
 // Open prepares to use the database at a path or a PostgreSQL URL. The first query connects, and creates an SQLite file.
 func Open(location string, options Options) (*DB, error) {
 	if IsPostgres(location) {
@@ -64,6 +67,8 @@ func Open(location string, options Options) (*DB, error) {
 		db.patience.usual = options.Patience
 		hosts := &connector{url: location, db: db}
 		db.Reader, db.Writer = sql.OpenDB(hosts), sql.OpenDB(hosts)
+		db.Reader.SetConnMaxIdleTime(mostIdle)
+		db.Writer.SetConnMaxIdleTime(mostIdle)
 		return db.sized(options.Readers, options.Writers), nil
 	}
 	path, err := filepath.Abs(location)

@@ -78,11 +78,19 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 		return nil
 	})
 	hosts := hostsOf(config)
-	return c.race(ctx, len(hosts), func(ctx context.Context, host int) (driver.Conn, error) {
-		own, ways := config.Copy(), hosts[host]
-		own.Host, own.Port, own.TLSConfig, own.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
-		return stdlib.GetConnector(*own, retire).Connect(ctx)
-	})
+	connectIf := func(isWanted pgconn.AfterConnectFunc) (driver.Conn, error) {
+		return c.race(ctx, len(hosts), func(ctx context.Context, host int) (driver.Conn, error) {
+			own, ways := config.Copy(), hosts[host]
+			own.Host, own.Port, own.TLSConfig, own.Fallbacks, own.AfterConnect = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:], isWanted
+			return stdlib.GetConnector(*own, retire).Connect(ctx)
+		})
+	}
+	if len(hosts) > 1 {
+		if conn, err := connectIf(canCommit); !errors.Is(err, ErrNoStandby) {
+			return conn, err
+		}
+	}
+	return connectIf(nil) // A primary that waits for its standbys can still say so.
 }
 
 // headStart is how long the preferred host has to itself, and how long one that has refused is left alone.
@@ -128,7 +136,9 @@ func (c *connector) race(ctx context.Context, hosts int, connect func(context.Co
 			haveBegun = true
 		case got := <-outcomes:
 			if got.err == nil {
-				c.preferred.Store(int64(got.host))
+				if was := int(c.preferred.Swap(int64(got.host))); was != got.host && errors.Is(failures[was%hosts], ErrNoStandby) {
+					c.db.generation.Add(1) // Its readers are out of date.
+				}
 				return got.conn, nil
 			} else if failures[got.host] = got.err; !slices.Contains(failures, nil) {
 				return nil, errors.Join(failures...)

@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"testing"
 	"time"
@@ -65,5 +66,23 @@ func TestTheEnvironmentsSettingsGoBeforeTheDefaults(t *testing.T) {
 	t.Setenv("PGTARGETSESSIONATTRS", "standby")
 	if _, err := timeout(); err == nil {
 		t.Error("it has connected to a primary")
+	}
+}
+
+func TestABurstsConnectionsAreGivenBack(t *testing.T) {
+	t.Parallel()
+	db := must.Get(Open(databasetest.Postgres(t), Options{Readers: 8}))
+	defer db.Close()
+	var burst []*sql.Conn
+	for range 8 {
+		burst = append(burst, must.Get(db.Reader.Conn(t.Context())))
+	}
+	for _, conn := range burst {
+		must.Do(conn.Close())
+	}
+	for deadline := time.Now().Add(2 * time.Minute); db.Reader.Stats().OpenConnections > 1; time.Sleep(100 * time.Millisecond) {
+		if must.Do(db.Reader.PingContext(t.Context())); time.Now().After(deadline) {
+			t.Fatalf("%d connections are still open", db.Reader.Stats().OpenConnections)
+		}
 	}
 }

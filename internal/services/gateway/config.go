@@ -37,6 +37,9 @@ type Config struct {
 	DataDir string `toml:"data_dir,omitempty"`
 	// Database is the postgres:// URL of a database that all replicas share. It may list several hosts.
 	Database string `toml:"database,omitempty"`
+	// OneDisk lets it acknowledge payments although `database` has no synchronous standby, `fsync`, `full_page_writes` or checksums.
+	// Set it to try things out, or for a managed service that replicates the disk below PostgreSQL.
+	OneDisk bool `toml:"one_disk,omitempty"`
 	// Signers are the base URLs of the signers' feeds. List all of them, each once.
 	Signers []string `toml:"signers"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.

@@ -115,6 +115,9 @@ func (r *Replica) Work(ctx context.Context) error {
 	}
 	db := stores[0].DB
 	defer db.Close()
+	if !r.config.OneDisk {
+		db.RequireReplication()
+	}
 
 	host, _ := os.Hostname() // The name is only shown to operators.
 	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)

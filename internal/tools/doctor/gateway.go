@@ -96,7 +96,11 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, route
 	}
 	found, err := store.Inspect(ctx, config.Location(), route, treasury)
 	for _, risk := range found.Risks {
-		r.add(Warning, "database", manual, "%s", risk)
+		if config.OneDisk {
+			r.add(Warning, "database", manual, "%s", risk)
+		} else {
+			r.add(Fault, "database", manual+", or set one_disk = true", "%s; the gateway takes no payments", risk)
+		}
 	}
 	switch {
 	case r.fault("database", err, manual):

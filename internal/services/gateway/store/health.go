@@ -91,16 +91,13 @@ func (t *session) inspect(route *Store, found *Inspection) (err error) {
 		if err := t.checkStandby(); err != nil {
 			return err
 		}
-		if found.Risks, err = column[string](t, `
-			SELECT 'PostgreSQL has ' || name || ' = off, so a power cut can lose acknowledged payments' FROM pg_settings
-			WHERE name IN ('fsync', 'full_page_writes') AND setting = 'off'
-			UNION ALL
-			SELECT 'PostgreSQL waits for no synchronous standby, so a failover or a restore can lose acknowledged payments'
-			WHERE current_setting('synchronous_standby_names') = ''
-			UNION ALL
-			SELECT 'PostgreSQL has data_checksums = off, so it may not notice a damaged page' WHERE current_setting('data_checksums') = 'off'`); err != nil {
+		var settings durability
+		if err := t.each(settings.scan, selectDurability); err != nil {
+			return err
+		} else if err := settings.check(false); err != nil {
 			return err
 		}
+		found.Risks = settings.risks()
 	}
 	all := map[int64]listing{0: {}}
 	if exists, err := t.hasTable("gateway_routes"); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -42,16 +43,16 @@ func TestAServerThatWaitsForAMissingStandbySaysSo(t *testing.T) {
 	t.Parallel()
 	_, standby, location := databasetest.NewPair(t)
 	f := replicaOf(t, location)
-	f.equal(ok(f.Standbys(t.Context())), Standbys{Connected: 1, AreAwaited: true})
+	f.equal(ok(f.Standbys(t.Context())), database.Standbys{Connected: 1, AreAwaited: true})
 	backup := ok(pgconn.Connect(t.Context(), location+"&replication=true&application_name=pg_basebackup"))
 	defer backup.Close(t.Context())
 	standby.Crash()
 	for deadline := time.Now().Add(time.Minute); errOf(f.inspect()) == nil && time.Now().Before(deadline); {
 		time.Sleep(20 * time.Millisecond)
 	}
-	f.is(errOf(f.inspect()), errNoStandby)
-	f.equal(ok(f.Standbys(t.Context())), Standbys{AreAwaited: true})
-	f.is(errOf(Open(t.Context(), location, protocol.Deployment{}, testTreasury)), errNoStandby)
+	f.is(errOf(f.inspect()), database.ErrNoStandby)
+	f.equal(ok(f.Standbys(t.Context())), database.Standbys{IsStuck: true, AreAwaited: true})
+	f.is(errOf(Open(t.Context(), location, protocol.Deployment{}, testTreasury)), database.ErrNoStandby)
 }
 
 func TestAFullDatabaseFailsItsCheckUntilItHasRoom(t *testing.T) {

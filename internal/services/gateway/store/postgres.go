@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -49,11 +50,12 @@ type postgresTransaction struct {
 	// hasBegun means that a flush has succeeded, so the transaction has the lock that it began with.
 	hasBegun bool
 	// askedAt is when the server was last given something to answer.
-	askedAt *time.Time
+	askedAt       *time.Time
+	mustReplicate bool
 }
 
 // onPostgres runs do again if it has not got its lock. Its first flush has then failed.
-func onPostgres(ctx context.Context, pool *sql.DB, how access, askedAt *time.Time, do func(transaction) error) error {
+func (db *DB) onPostgres(ctx context.Context, pool *sql.DB, how access, askedAt *time.Time, do func(transaction) error) error {
 	pooled, err := pool.Conn(ctx)
 	if err != nil {
 		return err
@@ -61,7 +63,7 @@ func onPostgres(ctx context.Context, pool *sql.DB, how access, askedAt *time.Tim
 	defer pooled.Close()
 	return pooled.Raw(func(driver any) error {
 		for {
-			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn(), askedAt: askedAt}
+			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn(), askedAt: askedAt, mustReplicate: db.mustReplicate.Load()}
 			failure := t.run(how, do)
 			if !hasCode(failure, lockNotAvailable) {
 				return failure
@@ -173,7 +175,11 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 		}
 		onUnlocked()
 	}
+	// SECURITY: a change of the settings also ends the wait, as when Patroni gives up on a standby. So they are read on both sides of it.
+	var before, after durability
+	t.queue(before.scan, selectDurability)
 	t.queue(nil, "COMMIT")
+	t.queue(after.scan, selectDurability)
 	err := t.flush()
 	// SECURITY: if somebody cancels the wait for the standby, PostgreSQL reports success and only adds a warning.
 	if warning := database.TakeWarning(t.conn.PgConn()); warning != nil && warning.Routine == "SyncRepWaitForLSN" {
@@ -182,7 +188,7 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 	if pgconn.Timeout(err) {
 		return fmt.Errorf("PostgreSQL is still waiting for its disk, or for a synchronous standby: %w", err)
 	}
-	return err
+	return cmp.Or(err, before.check(t.mustReplicate), after.check(t.mustReplicate))
 }
 
 func hasCode(err error, code string) bool {

@@ -55,7 +55,8 @@ type DB struct {
 	// accepting has a place for each attempt of Accept, on all routes together.
 	accepting chan struct{}
 	// answered counts PostgreSQL's transactions that have succeeded.
-	answered atomic.Int64
+	answered      atomic.Int64
+	mustReplicate atomic.Bool
 
 	// directory is the last read of the Directory, and readingDirectory admits one at a time.
 	directory        atomic.Pointer[directoryRead]

@@ -71,7 +71,7 @@ func (s *Store) transactOnce(ctx context.Context, how access, do func(*session) 
 	}
 	if s.db.IsPostgres {
 		askedAt, answered := time.Now(), s.answered.Load()
-		err := onPostgres(ctx, pool, how, &askedAt, run)
+		err := s.onPostgres(ctx, pool, how, &askedAt, run)
 		if err == nil {
 			s.answered.Add(1)
 		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && isSilence(time.Since(askedAt), s.answered.Load() > answered) {
