@@ -12,7 +12,11 @@ import (
 )
 
 // gatewayFile is the flags of a command that works on a gateway's database.
-type gatewayFile struct{ path, route string }
+type gatewayFile struct {
+	path, route string
+	// migrates is for the one command that must open a backup which an earlier release made.
+	migrates bool
+}
 
 func (f *gatewayFile) register(command *cobra.Command, isByRoute bool) {
 	command.Flags().StringVar(&f.path, "config", "gateway.toml", "the TOML configuration `file`")
@@ -31,13 +35,17 @@ func (f *gatewayFile) with(command *cobra.Command, options recovery.Config, run 
 	if err != nil {
 		return err
 	}
+	open := store.OpenCurrent
+	if f.migrates {
+		open = store.OpenRoute
+	}
 	chosen := make([]recovery.Config, len(routes))
 	for i, route := range routes {
 		defer route.Bridge.Close()
 		options.Client, options.Key, options.Out = route.Bridge, route.Key, command.OutOrStdout()
 		if i > 0 {
 			options.Store, err = chosen[0].Store.Route(command.Context(), route.Route, route.Key.Address())
-		} else if options.Store, err = store.OpenRoute(command.Context(), config.Location(), route.Route, route.Key.Address()); err == nil {
+		} else if options.Store, err = open(command.Context(), config.Location(), route.Route, route.Key.Address()); err == nil {
 			defer options.Store.Close()
 		}
 		if err != nil {

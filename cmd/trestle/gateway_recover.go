@@ -14,7 +14,7 @@ import (
 )
 
 func recoverCommand() *cobra.Command {
-	var file gatewayFile
+	file := gatewayFile{migrates: true}
 	var cancelPath string
 	var options recovery.Config
 	command := &cobra.Command{
@@ -22,7 +22,7 @@ func recoverCommand() *cobra.Command {
 		Short: "Bring an old or empty database back in line with the ledgers",
 		Long: "It shuts out the batches that a lost database may have signed, and reads back which payments were made, so that a request " +
 			"which is sent again is not paid again. Run it after every restore. Replicas may be running, and answer 503 until it has finished. " +
-			"It sends one small transaction on each ledger, and can be interrupted and run again. " +
+			"It sends one small transaction on each ledger, and can be interrupted and run again. Like a replica, it migrates a database of an earlier release. " +
 			"With --route it leaves the other routes as they are, and new keys wait while one of those has lost data. See docs/runbooks/gateway-recovery.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

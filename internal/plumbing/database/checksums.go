@@ -74,6 +74,15 @@ func ChecksumsOf(file io.ReaderAt) (Checksums, error) {
 	return RightChecksums, nil
 }
 
+// UncheckedTables returns the names of an SQLite file's tables, whatever its checksums are. It changes neither the file nor its log.
+func UncheckedTables(ctx context.Context, path string) ([]string, error) {
+	var names string
+	err := using(fileURL(path)+"?mode=ro&_pragma=busy_timeout(10000)", func(db *sql.DB) error {
+		return db.QueryRowContext(ctx, "SELECT coalesce(group_concat(name, ' '), '') FROM sqlite_schema WHERE type = 'table'").Scan(&names)
+	})
+	return strings.Fields(names), err
+}
+
 // AddChecksums replaces an SQLite file that nobody has open with a copy that has checksums. It first checks the file's integrity,
 // since they would vouch for any damage. If it is interrupted, the file stays as it was.
 func AddChecksums(ctx context.Context, path string) error {

@@ -1,10 +1,15 @@
 package store
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client/payments"
+	reads "trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/protocol"
 )
 
 func TestAMergeDoesNotMissEventsThatAnotherReplicaPrunesMeanwhile(t *testing.T) {
@@ -29,4 +34,57 @@ func TestAFaultThatASecondReadDoesNotSeeStopsNothingAndStoresNothing(t *testing.
 		f.is(f.tryAccept("new"), nil)
 		f.equal(ok(reading(f.Context(), f.Store, func(t *session) (int64, error) { return t.state.ClosedDay, nil })), int64(0))
 	})
+}
+
+func TestALinkWhoseBatchesArePrunedIsNoSignOfALoss(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.pay(1, 1)
+		lagging := reads.ChainEnd{Hash: ok(f.ChainEnd(f.Context(), protocol.Ashgrove)), Block: 5}
+		f.pay(2, 2)
+		f.pruneAll()
+		f.equal(ok(f.KnowsLink(f.Context(), protocol.Ashgrove, lagging.Hash)), false)
+		f.is(f.ExpectLink(f.Context(), protocol.Ashgrove, lagging, "it is old", nil), nil)
+		f.is(f.ExpectLink(f.Context(), protocol.Ashgrove, reads.ChainEnd{Hash: reads.LinkHash{9}, Block: 5}, "it is unknown", nil), ErrStale)
+	})
+}
+
+func TestAKeyThatSchema12RefusedAndThenPaidIsStillItsPayments(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		location := fresh()
+		load(location, "schema12.sql", 12)
+		old := ok(database.Open(location, database.Options{}))
+		for _, id := range []ID{IDOf("pruned"), IDOf("paid")} {
+			ok(old.Writer.Exec(old.Adapt("INSERT INTO gateway_refusals VALUES ($1, 1, 1, $2)"), short(id[:]), []byte("app")))
+		}
+		old.Close()
+		f := &fixture{TB: t, Store: ok(openLoaded(t, location))}
+		defer f.Close()
+		f.is(f.Prune(t.Context(), 100*365*day), nil) // Its old keys get their spares.
+		cedar := f.route("cedar")
+		for i, key := range []string{"pruned", "paid"} {
+			again := labRequest(key, protocol.Amount(10*(i+1)))
+			got := f.accept(again)[0]
+			f.equal([]any{got.IsRepeat, got.Payment.Status}, []any{true, payments.Succeeded})
+			f.is(cedar.accept(again)[0].Err, ErrConflict)
+		}
+		f.is(f.CheckWhole(t.Context()), nil)
+	})
+}
+
+func TestAFileThatSchema12WroteToAfterAnInterruptedUpgradeOpens(t *testing.T) {
+	t.Parallel()
+	for _, write := range []string{"UPDATE gateway_state SET version = version + 1", "PRAGMA user_version = 0; CREATE TABLE later (n); DROP TABLE later"} {
+		path := filepath.Join(t.TempDir(), "gateway.db")
+		load(path, "schema12.sql", 12)
+		ok(0, database.AddChecksums(t.Context(), path))
+		old := ok(database.Open(path, database.Options{}))
+		ok(old.Writer.Exec(write))
+		old.Close()
+		f := &fixture{TB: t}
+		f.equal(ok(Inspect(t.Context(), path, protocol.OnlyRoute(labDeployment), labTreasury)), Inspection{IsOlder: true})
+		f.Store = ok(openLoaded(t, path))
+		f.equal(f.get("paid").Status, payments.Succeeded)
+		f.is(f.CheckWhole(t.Context()), nil)
+		f.Close()
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -65,7 +67,7 @@ func fileAt(path string) (_ *file, err error) {
 }
 
 // openFile comes before SQLite's own. It returns why the database may have lost data, or "".
-func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error) {
+func openFile(ctx context.Context, path string, keepsSchema bool) (_ *file, doubt string, _ error) {
 	f, err := fileAt(path)
 	if err != nil {
 		return nil, "", err
@@ -79,7 +81,7 @@ func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error)
 	}
 	if err == nil {
 		if doubt, err = f.inspect(isAlone); err == nil {
-			err = f.needChecksums(ctx, doubt, isAlone)
+			err = f.needChecksums(ctx, doubt, isAlone, keepsSchema)
 		}
 	}
 	if err == nil && isAlone {
@@ -94,12 +96,28 @@ func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error)
 	return f, doubt, nil
 }
 
+// checksums also says whether the file has schema 12 or before. Those releases write pages without checksums, even to a file that
+// an interrupted upgrade has given them, so the first page then says nothing of the others.
+func (f *file) checksums(ctx context.Context) (_ database.Checksums, isOlder bool, _ error) {
+	sums, err := database.ChecksumsOf(f.handle)
+	if err != nil {
+		return sums, false, err
+	}
+	tables, err := database.UncheckedTables(ctx, f.path)
+	return sums, slices.Contains(tables, "gateway_state") && !slices.ContainsFunc(tables, laterTable.MatchString), err
+}
+
+// laterTable has two names, so that no damage to one makes a file pass for an older one.
+var laterTable = regexp.MustCompile(`^gateway_(routes|spare_keys)$`)
+
 // needChecksums adds them to a new file, to one of schema 12 or before, and to a backup that another program wrote.
-func (f *file) needChecksums(ctx context.Context, doubt string, isAlone bool) error {
-	switch sums, err := database.ChecksumsOf(f.handle); {
-	case err != nil, sums == database.RightChecksums:
+func (f *file) needChecksums(ctx context.Context, doubt string, isAlone, keepsSchema bool) error {
+	switch sums, isOlder, err := f.checksums(ctx); {
+	case isOlder && keepsSchema:
+		return ErrOlder
+	case err != nil, sums == database.RightChecksums && (!isOlder || !isAlone):
 		return err
-	case sums == database.WrongChecksums && (doubt == "" || !isAlone): // It is damaged or being written, and SQLite finds out which.
+	case sums == database.WrongChecksums && !isOlder && (doubt == "" || !isAlone): // It is damaged or being written, and SQLite finds out which.
 		return nil
 	case !isAlone:
 		return errOlderHasFile

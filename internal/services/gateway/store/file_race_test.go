@@ -15,14 +15,14 @@ func TestTwoProgramsCanOpenANewFileTogether(t *testing.T) {
 		must.NoError(t, first.inUse.Lock())
 		opened := make(chan error)
 		go func() {
-			second, _, err := openFile(t.Context(), path)
+			second, _, err := openFile(t.Context(), path, false)
 			if err == nil {
 				second.close()
 			}
 			opened <- err
 		}()
 		synctest.Wait()
-		must.NoError(t, first.needChecksums(t.Context(), "", true))
+		must.NoError(t, first.needChecksums(t.Context(), "", true, false))
 		must.NoError(t, first.inUse.Unlock())
 		must.NoError(t, <-opened)
 	})

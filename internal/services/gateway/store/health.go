@@ -63,6 +63,7 @@ type Inspection struct {
 func Inspect(ctx context.Context, location string, route protocol.Route, treasury common.Address) (found Inspection, err error) {
 	var f *file
 	var sums database.Checksums
+	var isOlder bool
 	if !database.IsPostgres(location) {
 		if f, err = fileAt(location); err != nil {
 			return found, err
@@ -72,11 +73,11 @@ func Inspect(ctx context.Context, location string, route protocol.Route, treasur
 		if found.Stale, _, err = f.doubt(); err != nil || found.Stale != "" {
 			return found, err
 		}
-		if sums, err = database.ChecksumsOf(f.handle); err != nil {
+		if sums, isOlder, err = f.checksums(ctx); err != nil {
 			return found, err
 		}
 	}
-	db, err := connect(location, sums != database.NoChecksums)
+	db, err := connect(location, sums != database.NoChecksums && !isOlder)
 	if err != nil {
 		return found, err
 	}

@@ -69,7 +69,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	isAllSpared := t.state.Unspared.Steps == 0
 	if t.store.number != 0 {
 		var err error
-		if earlier.ofFirstRoute, err = first.unsparedAmong(ids); err != nil {
+		if earlier.ofFirstRoute, err = first.unsparedAmong(ids, earlier.spares); err != nil {
 			return nil, err
 		}
 		isAllSpared = first.state.Unspared.Steps == 0
@@ -80,7 +80,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 		t.queueStubs(earlier.stubs, known)
 		t.queueRefusals(earlier.refusals, known)
 	}
-	if err := used.checkSpares(earlier.spares, ids); err != nil {
+	if err := used.checkSpares(earlier.spares, ids, &withKeys, earlier.stubs); err != nil {
 		return nil, err
 	}
 	for _, p := range withKeys {

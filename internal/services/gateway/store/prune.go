@@ -134,6 +134,7 @@ func (t *session) pruneBatches(before int64) (bool, error) {
 	if err != nil || len(numbers) == 0 {
 		return false, err
 	}
+	t.keepLinks(numbers)
 	t.exec("DELETE FROM gateway_progress WHERE number = ANY($1)", numbers)
 	t.exec("DELETE FROM gateway_debts WHERE number = ANY($1)", numbers)
 	t.exec("DELETE FROM gateway_batches WHERE number = ANY($1)", numbers)

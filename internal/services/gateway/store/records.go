@@ -35,16 +35,17 @@ func (t *session) queueUsedKeys() *usedKeys {
 	return v
 }
 
-// checkSpares fails if one of some keys has been used, and its spare was not found.
+// checkSpares fails if one of some keys has been used, and its spare was not found. The payments and stubs of those that have a row
+// of spares have been asked for.
 //
 // SECURITY: a disk can drop the writes of both of a key's records, and keep later ones. The key would then pay again.
-func (v *usedKeys) checkSpares(found spares, ids []int64) error {
+func (v *usedKeys) checkSpares(found spares, ids []int64, stored *[]Payment, kept stubs) error {
 	var lacking []uint64
 	for _, id := range ids {
 		if len(found[id].all) == 0 {
 			lacking = append(lacking, keyTerm(ofOtherKey, id))
 		}
-		if !slices.ContainsFunc(found[id].all, func(s spare) bool { return s.kind == ofPayment }) {
+		if !found[id].hasPayment() {
 			lacking = append(lacking, keyTerm(ofPayment, id))
 		}
 	}
@@ -53,7 +54,10 @@ func (v *usedKeys) checkSpares(found spares, ids []int64) error {
 	for _, b := range v.arriving {
 		used = wanted{terms: lacking}.pick(used, b)
 	}
-	if err == nil && len(used) > 0 {
+	if err == nil && slices.ContainsFunc(used, func(p posting) bool {
+		id := int64(p.term)
+		return !found[id].mayHideOlder() || kept[id] == nil && !slices.ContainsFunc(*stored, func(p Payment) bool { return short(p.ID[:]) == id })
+	}) {
 		return errKeyMissing
 	}
 	return err

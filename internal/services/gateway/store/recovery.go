@@ -37,7 +37,11 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last reads.C
 		}
 		next, err := t.batchAfter(side, last.Hash)
 		// A node that lags can still show one of the lost links, which a recovery has dealt with.
-		isUnknown = next == 0 && last.Block > t.state.CutBlocks[side]
+		if err != nil || next != 0 || last.Block <= t.state.CutBlocks[side] {
+			return err
+		}
+		isPruned, err := t.isPrunedLink(last.Hash)
+		isUnknown = !isPruned
 		return err
 	}
 	err := s.read(ctx, check)

@@ -6,10 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // schemaVersion covers the tables, formats.go and the fields of state, of which a replica drops any that it does not know.
@@ -97,6 +100,9 @@ var migrations = [...]migration{
 	joined(routesMigration, receiptsMigration, arrivalsMigration, eventsMigration, accountEventsMigration, indexMigration, longLivedMigration, spendingMigration, feedsMigration,
 		finalRefusalsMigration, clockMigration, spareMigration, doubtsMigration, returnsMigration, directoryMigration, lossesMigration,
 		onwardEndsMigration, dueInTurnMigration),
+	joined(
+		prunedLinksMigration,
+	),
 }
 
 // joined makes one migration of the changes of one release.
@@ -118,38 +124,57 @@ func joined(parts ...migration) (all migration) {
 
 var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")
 
+// ErrOlder is for a command that has not been asked to upgrade the database.
+var ErrOlder = fmt.Errorf("%w: an earlier release wrote it, and could not use it after a migration; "+
+	"run that release's command, or first start this release's gateway, which migrates it", ErrForeign)
+
 // create checks that a route's tables are missing or this gateway's, and brings them to this release's schema.
-func (s *Store) create(ctx context.Context) error {
+func (s *Store) create(ctx context.Context) error { return s.patiently(ctx, (*session).migrate) }
+
+// patiently repeats a migration for some seconds while its tables are in use.
+func (s *Store) patiently(ctx context.Context, migrate func(*session) error) error {
 	for tries := 10; ; tries-- {
-		err := s.locked(ctx, (*session).migrate)
-		if !errors.Is(err, errTablesInUse) || tries == 1 {
-			return err
-		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if err := s.locked(ctx, migrate); !errors.Is(err, errTablesInUse) || tries == 1 || !service.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
 }
 
-// createShared is create for route 0, whichever route this is. Only a database's own gateway may migrate it.
+// createShared is create for route 0, whichever route this is. It migrates all routes in one commit, also those that nobody serves.
+// Only a database's own gateway may do that.
 func (s *Store) createShared(ctx context.Context) error {
-	migrator := s.base
-	err := s.base.peek(ctx, func(t *session) error {
-		exists, err := t.hasTable("gateway_state")
-		if exists {
-			if err = t.loadAnyState(); t.state.Schema <= lastWithoutRoutes {
-				migrator = s.view(0, s.route)
-				migrator.identity = s.identity
+	return s.base.patiently(ctx, func(t *session) error {
+		if exists, err := t.hasTable("gateway_state"); err != nil {
+			return err
+		} else if !exists {
+			return t.migrate()
+		} else if err := t.loadAnyState(); err != nil || t.state.Schema == schemaVersion {
+			return err
+		}
+		all, own := map[int64]listing{0: s.route}, s.view(0, s.route)
+		if own.identity = s.identity; t.state.Schema > lastWithoutRoutes {
+			var err error
+			if all, err = t.listings(); err != nil {
+				return err
+			} else if err := own.findIn(all); err != nil {
+				return err
 			}
 		}
-		return err
+		numbers := slices.Sorted(maps.Keys(all))
+		for _, number := range numbers {
+			t.lock(routeLock(number))
+		}
+		for _, number := range numbers {
+			route := own
+			if number != own.number {
+				route = s.view(number, all[number])
+			}
+			if err := t.on(route).migrate(); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return migrator.create(ctx)
 }
 
 // recreate is create for a route that was open when its tables went.
@@ -182,6 +207,9 @@ func (t *session) migrate() (err error) {
 	if err := t.loadAnyState(); err != nil || t.state.Schema == schemaVersion && cmp.Or(t.state.Identity, t.store.identity) == t.state.Identity {
 		return err
 	}
+	if t.store.keepsSchema && 0 < t.state.Schema && t.state.Schema < schemaVersion {
+		return ErrOlder
+	}
 	if t.store.db.IsPostgres { // While it waits for a table, it holds up every older replica.
 		t.exec("SET LOCAL lock_timeout = '100ms'")
 	}
@@ -202,7 +230,7 @@ func (t *session) migrate() (err error) {
 			return err
 		}
 	}
-	if t.state.Stale != "" {
+	if t.state.Stale != "" && (t.state.Schema <= lastWithoutRoutes || t.state.Stale == isCopy) {
 		t.markLost(t.state.Stale)
 	}
 	t.state.Schema, t.state.Identity = schemaVersion, cmp.Or(t.state.Identity, t.store.identity)

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"os"
 	"testing"
 
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
@@ -32,4 +34,18 @@ func TestAMigrationThatWaitsForABackupLetsOlderReplicasWrite(t *testing.T) {
 	})
 	wrote := old.transact(t.Context(), routeLock(0), func(t *session) error { return errOf(column[int64](t, "SELECT seq FROM gateway_verdicts")) })
 	old.is(errors.Join(wrote, backup.Rollback(), <-opened), nil)
+}
+
+func TestACommandMigratesNothing(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		f, location := &fixture{TB: t}, fresh()
+		load(location, "schema12.sql", 12)
+		before, _ := os.ReadFile(location) // PostgreSQL has none.
+		f.is(errOf(OpenCurrent(t.Context(), location, protocol.OnlyRoute(labDeployment), labTreasury)), ErrOlder)
+		after, _ := os.ReadFile(location)
+		f.equal(bytes.Equal(before, after), true)
+		f.equal(ok(Inspect(t.Context(), location, protocol.OnlyRoute(labDeployment), labTreasury)).IsOlder, true)
+		ok(openLoaded(t, location)).Close()
+		ok(OpenCurrent(t.Context(), location, protocol.OnlyRoute(labDeployment), labTreasury)).Close()
+	})
 }

@@ -52,6 +52,14 @@ type spareRow struct {
 	seen int
 }
 
+func (r spareRow) hasPayment() bool {
+	return slices.ContainsFunc(r.all, func(s spare) bool { return s.kind == ofPayment })
+}
+
+// mayHideOlder reports whether a payment of schema 12 or before can have the key, without a spare of its own.
+// Such a key has only one, which is that of its refusal, note or found row if it has any.
+func (r spareRow) mayHideOlder() bool { return len(r.all) > 0 && !r.hasPayment() }
+
 // spares are by the indexed part of their IDs.
 type spares map[int64]spareRow
 
@@ -165,10 +173,14 @@ func (t *session) checkNew(c *candidate, earlier *precedents) error {
 	return nil
 }
 
-// unsparedAmong stands in for the spares of route 0, whose state has been queued, until they have all been copied.
-func (t *session) unsparedAmong(ids []int64) (map[int64]bool, error) {
-	if err := t.parseState(schemaVersion); err != nil || t.state.Unspared.Steps == 0 {
+// unsparedAmong stands in for the spares that route 0 lacks. Its state has been queued.
+func (t *session) unsparedAmong(ids []int64, found spares) (map[int64]bool, error) {
+	if err := t.parseState(schemaVersion); err != nil {
 		return nil, err
+	} else if t.state.Unspared.Steps == 0 {
+		if ids = slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return t.state.OlderSeq == 0 || !found[id].mayHideOlder() }); len(ids) == 0 {
+			return nil, nil
+		}
 	}
 	isUsed := map[int64]bool{}
 	for _, from := range append([]keyTable{{"gateway_payments", "id"}, {"gateway_keys", "id"}}, otherKeys[1:]...) {

@@ -43,6 +43,8 @@ var (
 type DB struct {
 	db   *database.DB
 	file *file // nil for PostgreSQL
+	// keepsSchema means that it must not migrate.
+	keepsSchema bool
 	// process is its own name among the receipts.
 	process int64
 	// base is route 0 as any process may use it, to reach the shared tables and to check the schema.
@@ -94,14 +96,23 @@ func OpenRoute(ctx context.Context, location string, route protocol.Route, treas
 	return OpenThrough(ctx, location, route, treasury, func(*database.DB) {})
 }
 
+// OpenCurrent is OpenRoute, except that it returns ErrOlder and changes nothing if the database needs a migration.
+func OpenCurrent(ctx context.Context, location string, route protocol.Route, treasury common.Address) (*Store, error) {
+	return open(ctx, location, route, treasury, func(db *DB) { db.keepsSchema = true })
+}
+
 // OpenThrough is OpenRoute for a caller that stands between the store and its connections, as the simulation does.
 // wrap may replace the two pools before their first query.
 func OpenThrough(ctx context.Context, location string, route protocol.Route, treasury common.Address, wrap func(*database.DB)) (*Store, error) {
+	return open(ctx, location, route, treasury, func(db *DB) { wrap(db.db) })
+}
+
+func open(ctx context.Context, location string, route protocol.Route, treasury common.Address, adjust func(*DB)) (*Store, error) {
 	db, err := connect(location, true)
 	if err != nil {
 		return nil, err
 	}
-	wrap(db.db)
+	adjust(db)
 	if err := db.viewOf(route, treasury).prepareShared(ctx); err != nil {
 		db.Close()
 		return nil, openFailure(err)
@@ -131,7 +142,7 @@ func (s *Store) prepareShared(ctx context.Context) (err error) {
 		return s.createShared(ctx)
 	}
 	var doubt string
-	if db.file, doubt, err = openFile(ctx, db.db.Path); err != nil {
+	if db.file, doubt, err = openFile(ctx, db.db.Path, db.keepsSchema); err != nil {
 		return err
 	}
 	if err = s.createShared(ctx); err == nil {

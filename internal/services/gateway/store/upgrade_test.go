@@ -37,12 +37,17 @@ func load(location, name string, schema int) {
 	ok(old.Writer.Exec(old.Adapt(statements + rows)))
 }
 
-// openLoaded opens it as the lab's gateway, which wrote the rows.
-func openLoaded(t *testing.T, location string) (*Store, error) {
-	return Open(t.Context(), location, protocol.Deployment{
+// The lab's gateway wrote the rows.
+var (
+	labDeployment = protocol.Deployment{
 		Ashgrove: protocol.End{ChainID: 7001, Token: common.HexToAddress("0x9d980AAE1B2173e242e6E8ED527463B2E1Bf7B56")},
 		Brindle:  protocol.End{ChainID: 7002, Token: common.HexToAddress("0x39BEfc69F7e0Bee2Ee7b0f41286C159E83C72dd0")},
-	}, common.HexToAddress("0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e"))
+	}
+	labTreasury = common.HexToAddress("0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e")
+)
+
+func openLoaded(t *testing.T, location string) (*Store, error) {
+	return Open(t.Context(), location, labDeployment, labTreasury)
 }
 
 func labRequest(key string, dollars protocol.Amount) Submission {
