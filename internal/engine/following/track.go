@@ -188,7 +188,7 @@ func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ e
 		p, paid := tr.payments[i], found[n].Payment
 		lane := tr.watch.limits.LaneOf(p.Amount)
 		switch watch := &tr.watch.lanes[lane]; {
-		case !paid.Is(p.To, p.Amount, p.IsInstant) || paid.LastChain != p.LastChain:
+		case !paid.Is(reading.Due{To: p.To, Amount: p.Amount, LastChain: p.LastChain}, p.IsInstant):
 			if p.IsUnlikely {
 				watch.reviewAt = tr.now.Add(ReviewAfter)
 			} else {

@@ -58,6 +58,7 @@ type Ledger struct {
 	MaxFeeGwei                 uint64
 	MaxHeadAge                 time.Duration
 	CacheDir                   string
+	isFurther                  bool // Its route is not the first.
 	oldBatches, hearsayBatches batchesByOwner
 	expired                    atomic.Pointer[expiredUpTo]
 	signedBurns                recentMemos[common.Hash, logged] // by block
@@ -75,7 +76,7 @@ func Open(config Config) (*Reader, error) {
 
 // OpenWith is Open with nodes that need have no URL, such as the in-memory ledgers of this module's tests.
 func OpenWith(config Config, dial Dial) (*Reader, error) {
-	config, err := config.On(config.Route().Name)
+	config, err := config.On(config.NamedRoute())
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	Trouble func(error) `toml:"-"`
 	// Quoted, if set, is given the quote of each single order that has passed its checks, before that is signed.
 	Quoted func(Quote) `toml:"-"`
+
+	isNamed bool
 }
 
 // NodeConfig says how to reach one ledger.

@@ -65,7 +65,7 @@ func (v *View) LookUp(ctx context.Context, asked []Claim, others ...Inquiry) ([]
 	var twinOf []int
 	for i, one := range asked {
 		if one.Text != "" {
-			for _, twin := range transfer.ReferenceTwins(one.Text) {
+			for _, twin := range v.twinsOf(one.Text) {
 				all, twinOf = append(all, ClaimOf(one.Owner, Text(twin))), append(twinOf, i)
 			}
 		}
@@ -87,6 +87,18 @@ func (v *View) LookUp(ctx context.Context, asked []Claim, others ...Inquiry) ([]
 		}
 	}
 	return all[:len(asked)], nil
+}
+
+// twinsOf returns the other texts under which a text's payment may have been made on the route.
+// SECURITY: release 0.4.0 paid plain texts on further routes, and their senders now put the route's name before them.
+func (l *Ledger) twinsOf(text string) []string {
+	twins := transfer.ReferenceTwins(text)
+	if plain, isTied := transfer.CutRoute(l.Route, text); isTied && plain != "" {
+		return append(twins, plain)
+	} else if l.isFurther {
+		return append(twins, transfer.TextOn(l.Route, text))
+	}
+	return twins
 }
 
 // ReadStates asks the References contract about some claims, as of a block.

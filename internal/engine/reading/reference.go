@@ -97,7 +97,7 @@ type Payment struct {
 	Amount protocol.Amount `json:"amount"`
 	Tx     common.Hash     `json:"tx"`
 	Block  uint64          `json:"block"`
-	// Spelling is the unclean text under which it was paid, if that is not the reference itself. See transfer.ReferenceTwins.
+	// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without its route's name.
 	Spelling string `json:"spelling,omitempty"`
 	// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
 	Instant bool `json:"instant,omitempty"`
@@ -139,7 +139,7 @@ type Uses struct {
 
 // LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
 // because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly,
-// and any text is if another route has paid it.
+// and any text is if release 0.4.0 paid it on another route.
 func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	if err := ValidateReferences(direction, references); err != nil {
 		return Uses{}, err
@@ -154,7 +154,7 @@ func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from 
 			err = both[protocol.Brindle].addInstant(ctx, found)
 		}
 		if err == nil {
-			err = c.AddElsewhere(ctx, source, found)
+			err = c.AddUntied(ctx, source, found, nil)
 		}
 		if err == nil && !AreFinal(found) {
 			err = source.Behind
@@ -219,7 +219,26 @@ func (c Claim) PaidRef() common.Hash {
 	return Reference{cmp.Or(c.Payment.Spelling, c.Text), c.Numbered}.Ref()
 }
 
-// Is reports whether there is a payment, of an amount to a recipient, that can be followed on this bridge under its own reference.
-func (p *Payment) Is(to common.Address, amount protocol.Amount, isInstant bool) bool {
-	return p != nil && p.To == to && p.Amount == amount && p.Instant == isInstant && p.Spelling+p.Route == "" && p.OtherBridge == common.Address{}
+// Due is what an order is to pay.
+type Due struct {
+	To        common.Address
+	Amount    protocol.Amount
+	LastChain uint64
+	// IsNet means that the Amount is what is left after a filler's fee, as in a payroll's row. The payment then needs its FillFeeBps.
+	IsNet bool
+}
+
+// Pays reports whether there is a payment, on the route that was asked, of what is due. Its speed and its spelling make no difference.
+func (p *Payment) Pays(due Due) bool {
+	if p == nil || p.To != due.To || p.LastChain != due.LastChain || p.Route != "" {
+		return false
+	} else if due.IsNet {
+		return p.Amount-protocol.Offer{FeeBps: p.FillFeeBps}.Fee(p.Amount) == due.Amount
+	}
+	return p.Amount == due.Amount
+}
+
+// Is is Pays for a payment that is to be followed on this bridge, under its own reference.
+func (p *Payment) Is(due Due, isInstant bool) bool {
+	return p.Pays(due) && p.Instant == isInstant && p.Spelling == "" && p.OtherBridge == common.Address{}
 }

@@ -53,11 +53,19 @@ func (c Config) On(name string) (Config, error) {
 	if _, isListed := tables[to.Name]; !isListed {
 		return Config{}, fmt.Errorf("the client's file lists no nodes of %[1]s; add a table [route.%[1]s] with their urls, or name another route", to.Name)
 	}
-	c.Network, c.Deployment, c.Brindle, c.Routes = network, to.Deployment, NodeConfig{}, nil
+	c.Network, c.Deployment, c.Brindle, c.Routes, c.isNamed = network, to.Deployment, NodeConfig{}, nil, name != ""
 	for listed, nodes := range tables {
 		c.setNodes(listed, nodes)
 	}
 	return c, nil
+}
+
+// NamedRoute returns the name of the route in use. It is empty if that is the first, and On was not given its name.
+func (c Config) NamedRoute() string {
+	if route := c.Route(); c.isNamed || !route.IsFirst {
+		return route.Name
+	}
+	return ""
 }
 
 func (c *Config) setNodes(route string, nodes NodeConfig) {
@@ -109,7 +117,7 @@ func (s *connections) connect(chainID uint64, settings NodeConfig) *Ledger {
 func (l *Ledger) with(route protocol.Route, side protocol.Side, cacheDir string) *Ledger {
 	return &Ledger{
 		Bridge: bridge.Bridge{RPC: l.Nodes, End: route.End(side)}, Route: route.Name, Title: route.Deployment.Name(side), Side: side,
-		Nodes: l.Nodes, Watched: l.Watched, MaxFeeGwei: l.MaxFeeGwei, MaxHeadAge: l.MaxHeadAge, CacheDir: cacheDir,
+		Nodes: l.Nodes, Watched: l.Watched, MaxFeeGwei: l.MaxFeeGwei, MaxHeadAge: l.MaxHeadAge, CacheDir: cacheDir, isFurther: !route.IsFirst,
 	}
 }
 

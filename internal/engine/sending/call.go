@@ -35,7 +35,6 @@ type idempotentCall struct {
 type step struct {
 	Call
 	isApproval bool
-	isEmpty    bool   // It does nothing, and comes from the key even of a smart account.
 	spareGas   uint64 // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
@@ -134,9 +133,7 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if a.step, err = call.next(a.checked); err != nil {
 		return txmgr.Call{}, err
 	}
-	if a.step.isEmpty {
-		return txmgr.Call{To: &a.step.To, Value: new(big.Int)}, nil
-	} else if a.step.isFirst {
+	if a.step.isFirst {
 		a.sponsored = sponsorship{}
 	}
 	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address(), a.step.isBatch); err != nil {
@@ -166,9 +163,7 @@ func (a *attempts) note(tx *types.Transaction) error {
 	if a.step.signed != nil {
 		a.step.signed(tx.Nonce())
 	}
-	if !a.step.isEmpty {
-		a.hashes = append(a.hashes, tx.Hash())
-	}
+	a.hashes = append(a.hashes, tx.Hash())
 	return nil
 }
 

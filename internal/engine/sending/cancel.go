@@ -2,6 +2,7 @@ package sending
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,8 +19,9 @@ const MaxCancel = 150
 // Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
-// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
-// and will not be made on this one. It does not show whether a filler has paid a fast deposit that a reorg then dropped.
+// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made and never will be.
+// Another route's reference is used up too, and the error then names that route.
+// It does not show whether a filler has paid a fast deposit that a reorg then dropped.
 func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol.Direction, unwanted ...reading.Reference) (reading.Uses, error) {
 	if len(unwanted) == 0 || len(unwanted) > MaxCancel {
 		return reading.Uses{}, reading.Refuse("one call cancels 1 to %d references, not %d", MaxCancel, len(unwanted))
@@ -31,7 +33,7 @@ func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol
 	if err != nil {
 		return reading.Uses{}, err
 	}
-	if err := c.AddElsewhere(ctx, both[direction.Source()], found); err != nil {
+	if err := cmp.Or(c.AddUntied(ctx, both[direction.Source()], found, nil), c.checkUnpaidAreOwn(reading.UsesOf(found))); err != nil {
 		return reading.Uses{}, fmt.Errorf("%w: the route %s can no longer pay the references, but %w", reading.ErrUnconfirmed, c.Route.Name, err)
 	}
 	if direction != protocol.Deposits || !slices.ContainsFunc(found, reading.Claim.IsCancelledText) {

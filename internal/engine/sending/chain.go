@@ -32,7 +32,6 @@ type Chain struct {
 	key    reading.Key
 	grown  chan struct{}
 	seat   *seat // or nil
-	others inquirer
 
 	mu        sync.Mutex
 	end       reading.LinkHash

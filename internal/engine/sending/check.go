@@ -17,8 +17,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// conditions are what the ledgers show about some orders of one direction. A quote and a payment both judge the orders by
-// its refusal method, so they cannot disagree.
+// conditions are what the ledgers show about some orders of one direction.
 type conditions struct {
 	*following.Snapshot
 	views   reading.Views
@@ -36,8 +35,10 @@ type conditions struct {
 	isBlocked map[common.Address]bool
 	// deadEnds has the recipients that either ledger shows nobody can spend from, such as the contracts of other bridges.
 	deadEnds map[common.Address]bool
-	// isGateway means that the one sender has sent linked batches on Brindle, as instant payments are. It is read only for deposits with texts.
+	// isGateway means that the one sender has sent linked batches on Brindle, as instant payments are. It is read only for deposits that may have texts.
 	isGateway bool
+	// rowPayers has who has paid each order's row, once judge has read that.
+	rowPayers []RowPayer
 	// answers are the destination's, to the caller's own questions.
 	answers [][]byte
 	queue   transfer.Queue
@@ -46,50 +47,16 @@ type conditions struct {
 	tagLag  uint64 // in blocks
 }
 
-// preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
-// reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
-func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment) error {
-	from, orders := p.from, p.orders
-	var found *conditions
-	var fills fillSearch
-	var elsewhere error
-	err := source.RPC.Parallel(ctx, func(ctx context.Context) error {
-		state, err := source.State(ctx)
-		if err == nil {
-			fills = c.newFillSearch(state.Limits(), p)
-			found, err = c.conditionsAt(ctx, source, []common.Address{from}, orders, fills.questions...)
-		}
-		return err
-	}, func(ctx context.Context) error {
-		elsewhere = c.checkNotPaidElsewhere(ctx, source, p)
-		return nil
-	})
-	if err == nil && found.isGateway {
-		err = checkNotPaidInstantly(ctx, found.Destination, from, orders)
-	}
-	if err == nil {
-		err = cmp.Or(elsewhere, checkRowsUnpaid(ctx, found, orders), found.judge(from, orders...), fills.refusal(found))
-	}
-	if err == nil && !p.isSigned {
-		err = c.checkLastLedger(ctx, found.Destination, orders)
-	}
-	if err == nil && !p.isSigned {
-		err = checkNotLost(ctx, found.Snapshot, from, orders)
-	}
-	if err == nil && len(orders) == 1 && c.Settings.Quoted != nil {
-		c.Settings.Quoted(found.quote(from, orders[0]))
-	}
-	return err
-}
-
-// conditionsAt is readConditions with the destination's newest block.
-func (c *Client) conditionsAt(ctx context.Context, source *reading.View, senders []common.Address, orders []Order, more ...bridge.Question) (_ *conditions, err error) {
+// conditionsAt is readConditions. A nil destination means that ledger's newest block.
+func (c *Client) conditionsAt(ctx context.Context, source, destination *reading.View, senders []common.Address, orders []Order, more ...bridge.Question) (_ *conditions, err error) {
 	var both reading.Views
 	direction := orders[0].Direction
-	both[direction.Source()] = source
-	if both[direction.Destination()], err = c.Destination(direction).LookAnyway(ctx); err != nil {
-		return nil, err
+	if destination == nil {
+		if destination, err = c.Destination(direction).LookAnyway(ctx); err != nil {
+			return nil, err
+		}
 	}
+	both[direction.Source()], both[direction.Destination()] = source, destination
 	return c.readConditions(ctx, both, senders, orders, more...)
 }
 
@@ -147,7 +114,7 @@ func readWelcome(ctx context.Context, v *reading.View, found *conditions, sender
 			}
 		}
 	}
-	needsLink := v.Side == protocol.Brindle && len(senders) == 1 && slices.ContainsFunc(orders, func(o Order) bool { return o.Direction == protocol.Deposits && o.Reference != "" })
+	needsLink := v.Side == protocol.Brindle && len(senders) == 1 && slices.ContainsFunc(orders, func(o Order) bool { return o.Direction == protocol.Deposits && !ReferenceOf(o).IsNumbered() })
 	if needsLink {
 		state, err := v.State(ctx)
 		if err != nil {
@@ -185,39 +152,12 @@ func (c *conditions) readTag(ctx context.Context) error {
 var errUnreadQueue = fmt.Errorf("%w how long the caps would hold the transfer, because the nodes do not show the logs of those ahead of it; "+
 	"try again, or list other nodes", reading.ErrCannotTell)
 
-// judge is refusal, with the blocks that it rests on.
-func (c *conditions) judge(from common.Address, orders ...Order) error {
-	return c.dated(c.refusal(from, orders))
-}
-
+// dated makes a refusal of a reason, with the blocks that it rests on.
 func (c *conditions) dated(err error) error {
 	if err != nil {
 		return reading.Doubted(reading.Refuse("%w (as of %s)", reading.ReasonOf(err), c.views.AsOf().Blocks(c.Deployment)), c.views.Behind())
 	}
 	return nil
-}
-
-// refusal returns the first reason not to send some orders together. The sender may be unknown.
-func (c *conditions) refusal(from common.Address, orders []Order) error {
-	for i, order := range orders { // It is checked only now, because an unclean reference that has been paid stays paid.
-		if err := transfer.CheckReference(order.Reference); err != nil {
-			return blame(orders, i, reading.Refuse("%w", err))
-		}
-	}
-	if err := cmp.Or(c.checkRetired(), checkOpen(c.Snapshot), c.checkSender(from)); err != nil {
-		return err
-	}
-	var total protocol.Amount
-	for i, order := range orders {
-		if _, err := c.checkOrder(from, order); err != nil {
-			return blame(orders, i, err)
-		}
-		total += order.taken()
-	}
-	if held, isKnown := c.funds[from]; isKnown && held.Balance < total {
-		return reading.Refuse("%s has %s on %s, and needs %s", from, held.Balance, c.Source.Title, total)
-	}
-	return c.checkQueue(orders)
 }
 
 // checkOrder makes the checks that are about one order alone. Its Obstacle counts only with an error.
@@ -325,16 +265,8 @@ func (c *conditions) checkMintRoom(needed protocol.Amount) error {
 	return nil
 }
 
-// checkNotLost refuses orders that are like a lost transfer of their sender.
-func checkNotLost(ctx context.Context, s *following.Snapshot, from common.Address, orders []Order) error {
-	for i, order := range orders {
-		lost, err := s.LostSince(ctx, order.NewSince)
-		if err != nil {
-			return err
-		}
-		if err := lost.Check(from, order.To, order.Amount); err != nil {
-			return blame(orders, i, reading.Refuse("%w", err))
-		}
-	}
-	return nil
+// takeRoom counts a transfer that is in no block yet as in flight.
+func (c *conditions) takeRoom(amount protocol.Amount) {
+	limits := c.Outbox.Limits()
+	c.queue.InFlight[limits.LaneOf(min(amount, limits.Max()))] += amount
 }

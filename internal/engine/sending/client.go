@@ -5,25 +5,31 @@
 package sending
 
 import (
+	"context"
+	"fmt"
 	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Client sends on one route, and follows what it has sent. It holds no state that has to survive a restart, and is safe for concurrent use.
 type Client struct {
 	*following.Follower
-	allowances [len(protocol.Sides)]perAccount[*allowance]
+	allowances *[len(protocol.Sides)]perAccount[*allowance]
 	shared     *sharedState
+	named      string // the route's name, unless the caller has given none
+	skips      Skip
 }
 
 // sharedState is what the Clients of one network have in common.
 type sharedState struct {
 	clients sync.Map // a *Client by its route's name
-	texts   heldTexts
 	payers  sync.Map // a *perAccount[*payer] by chain ID, since a key has one line of nonces on a ledger
 }
 
@@ -45,7 +51,7 @@ func Over(reader *reading.Reader, err error) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return new(sharedState).clientOf(reader), nil
+	return new(sharedState).clientOf(reader, reader.Settings.NamedRoute() != ""), nil
 }
 
 // On returns the client of a route. No name means the first. The two share a key's nonces on the home ledger, and closing one closes both.
@@ -54,10 +60,50 @@ func (c *Client) On(name string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.shared.clientOf(reader), nil
+	return c.shared.clientOf(reader, name != ""), nil
 }
 
-func (s *sharedState) clientOf(reader *reading.Reader) *Client {
-	c, _ := s.clients.LoadOrStore(reader.Route.Name, &Client{Follower: following.New(reader), shared: s})
-	return c.(*Client)
+func (s *sharedState) clientOf(reader *reading.Reader, isNamed bool) *Client {
+	kept, _ := s.clients.LoadOrStore(reader.Route.Name, &Client{
+		Follower: following.New(reader), allowances: new([len(protocol.Sides)]perAccount[*allowance]), shared: s,
+	})
+	c := *kept.(*Client)
+	if isNamed {
+		c.named = reader.Route.Name
+	}
+	return &c
+}
+
+// Skipping returns a client that leaves out some checks of the orders that it is given.
+func (c *Client) Skipping(skips Skip) *Client {
+	lenient := *c
+	lenient.skips |= skips
+	return &lenient
+}
+
+// CheckRoute refuses a reference that may not pay on the client's route.
+func (c *Client) CheckRoute(reference reading.Reference) error {
+	return transfer.CheckRoute(c.Network, c.named, reference.Text, reference.Numbered)
+}
+
+// LookUp says which of a sender's references are used in a direction. It refuses one that is another route's and has paid nothing,
+// and a text that is neither clean nor used, because either may be paid.
+func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...reading.Reference) (reading.Uses, error) {
+	found, err := c.Reader.LookUp(ctx, direction, from, references...)
+	if err != nil {
+		return found, err
+	} else if err := c.checkUnpaidAreOwn(found.Uses); err != nil {
+		return reading.Uses{}, reading.Refuse("%w", err)
+	}
+	return found, nil
+}
+
+// checkUnpaidAreOwn keeps another route's reference from passing for one that has not been paid.
+func (c *Client) checkUnpaidAreOwn(uses []reading.Use) error {
+	for _, use := range uses {
+		if err := c.CheckRoute(use.Reference); err != nil && use.State != reading.Paid && !c.skips.has(SkipRoute) {
+			return fmt.Errorf("%w. On the route %s it is %s", err, c.Route.Name, use.State)
+		}
+	}
+	return nil
 }

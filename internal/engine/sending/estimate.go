@@ -88,7 +88,7 @@ func (c *Client) CheckQueue(ctx context.Context, orders []Order) error {
 	if err != nil {
 		return err
 	}
-	found, err := c.conditionsAt(ctx, source, nil, []Order{{Direction: protocol.Deposits}})
+	found, err := c.conditionsAt(ctx, source, nil, nil, []Order{{Direction: protocol.Deposits}})
 	if err != nil {
 		return err
 	}

@@ -24,9 +24,9 @@ type fillSearch struct {
 	own       uint16   // the orders' fee, whose lots come first
 }
 
-func (c *Client) newFillSearch(limits protocol.LaneLimits, p *payment) (s fillSearch) {
+func (c *Client) newFillSearch(limits protocol.LaneLimits, p docket) (s fillSearch) {
 	record := c.Deployment.Brindle.Fills
-	if p.isSigned || p.orders[0].Direction != protocol.Deposits || record == (common.Address{}) {
+	if c.skips.has(skipFills) || p.orders[0].Direction != protocol.Deposits || record == (common.Address{}) {
 		return s
 	}
 	refs := make([]common.Hash, len(p.orders))

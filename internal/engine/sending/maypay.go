@@ -12,7 +12,7 @@ import (
 // MayPay reports whether the ledger has paid a signed order itself, or still could, given the time of a block that is final there.
 // An order whose reference was used before the nodes' oldest logs or transactions counts as unpaid, as it does for MadeBy.
 func (c *Client) MayPay(ctx context.Context, a Authorization, finalTime uint64) (bool, error) {
-	found, err := c.LookUp(ctx, a.Direction, a.From, ReferenceOf(a.Order))
+	found, err := c.Reader.LookUp(ctx, a.Direction, a.From, ReferenceOf(a.Order))
 	if errors.Is(err, reading.ErrRefused) || errors.Is(err, ethrpc.ErrNoLog) || ethrpc.IsPruned(err) {
 		return false, nil
 	} else if err != nil {
@@ -23,7 +23,7 @@ func (c *Client) MayPay(ctx context.Context, a Authorization, finalTime uint64) 
 		return hasTime, nil
 	} else if hasTime && !use.Final {
 		return false, fmt.Errorf("%w until the use of %v is final", reading.ErrCannotTell, use.Reference)
-	} else if use.Payment == nil || use.Payment.Route != "" || !a.isPaidBy(use.Payment) {
+	} else if !a.isPaidBy(use.Payment) {
 		return false, nil
 	}
 	tx, err := c.Source(a.Direction).Nodes.Transaction(ctx, use.Payment.Tx)

@@ -32,9 +32,9 @@ type Sponsor struct {
 	carried map[common.Address][]*Offer // by sender, until their ends are final
 }
 
-// NewSponsor returns a Sponsor for the orders of one direction.
+// NewSponsor returns a Sponsor for the orders of one direction. Whoever accepts an order checks that its reference is the route's.
 func (c *Client) NewSponsor(payer reading.Key, direction protocol.Direction) *Sponsor {
-	return &Sponsor{client: c, payer: payer, direction: direction, carried: map[common.Address][]*Offer{}}
+	return &Sponsor{client: c.Skipping(SkipRoute), payer: payer, direction: direction, carried: map[common.Address][]*Offer{}}
 }
 
 // Offer is a signed order in the hands of a Sponsor.
@@ -68,7 +68,6 @@ type Offer struct {
 
 // Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
 func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
-	a.ThisRouteOnly = a.ThisRouteOnly || s.direction == protocol.Payouts // Another destination that is down would hold up every order.
 	return &Offer{ID: id, isProved: isProved, order: *s.client.newSubmitted(a, isProved)}
 }
 
@@ -199,7 +198,7 @@ func (o *Offer) isPaid() bool {
 }
 
 func (a Authorization) isPaidBy(p *reading.Payment) bool {
-	return p.Is(a.To, a.Amount, false) && p.LastChain == a.LastChain
+	return p.Is(reading.Due{To: a.To, Amount: a.Amount, LastChain: a.LastChain}, false)
 }
 
 // tryPart returns the submission of one transaction's admitted orders, and refuses those of them that would fail.

@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -96,14 +97,14 @@ func (c *conditions) checkOnward(from common.Address, order Order) (Obstacle, er
 // lastLedgerPatience is how long the last ledger has to answer.
 const lastLedgerPatience = 10 * time.Second
 
-// checkLastLedger judges some onward transfers to one ledger as the deposits that they will be. That needs the last ledger's nodes.
-func (c *Client) checkLastLedger(ctx context.Context, home *reading.View, orders []Order) error {
+// judgeLastLedger judges some onward transfers to one ledger as the deposits that they will be. That needs the last ledger's nodes.
+func (c *Client) judgeLastLedger(ctx context.Context, home *reading.View, orders []Order) (refusal, _ error) {
 	if orders[0].Onward == "" {
-		return nil
+		return nil, nil
 	}
 	last, err := c.On(orders[0].Onward)
 	if err != nil {
-		return reading.Refuse("%w", err)
+		return err, nil
 	}
 	deposits := make([]Order, len(orders))
 	for i, order := range orders {
@@ -111,17 +112,18 @@ func (c *Client) checkLastLedger(ctx context.Context, home *reading.View, orders
 	}
 	asking, cancel := context.WithTimeout(ctx, lastLedgerPatience)
 	defer cancel()
-	found, err := last.conditionsAt(asking, home.Of(last.Ledgers[protocol.Ashgrove]), nil, deposits)
+	found, err := last.conditionsAt(asking, home.Of(last.Ledgers[protocol.Ashgrove]), nil, nil, deposits)
 	if err == nil {
 		err = found.Destination.Behind
 	}
 	if reading.HasReason(err, ethrpc.Moved) {
-		return err
+		return nil, err
 	} else if err != nil {
-		return reading.Refuse("%w whether %s would take the transfer: %s", reading.ErrCannotTell, last.Ledgers[protocol.Brindle].Title, err.Error())
+		return nil, reading.Refuse("%w whether %s would take the transfer: %s", reading.ErrCannotTell, last.Ledgers[protocol.Brindle].Title, err.Error())
 	}
-	if err := found.refusal(common.Address{}, deposits); err != nil {
-		return reading.Refuse("it could not go on to %s: %w", last.Ledgers[protocol.Brindle].Title, reading.ReasonOf(err))
+	verdicts, err := found.verdicts(last, docket{orders: deposits, isWhole: true})
+	if err = cmp.Or(err, refusalOf(deposits, verdicts)); err != nil {
+		return fmt.Errorf("it could not go on to %s: %w", last.Ledgers[protocol.Brindle].Title, reading.ReasonOf(err)), nil
 	}
-	return nil
+	return nil, nil
 }

@@ -23,7 +23,8 @@ type Order struct {
 	To        common.Address     `json:"to"`
 	Amount    protocol.Amount    `json:"amount"`
 	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger, so it must pass transfer.CheckReference.
-	// It is the idempotency key: one order is paid for each direction, sender and reference.
+	// It is the idempotency key: one order is paid for each direction, sender and reference. On any route but the first, it must begin
+	// with the route's name and a colon, as a series must with the name and a dot. See transfer.RouteOf.
 	Reference string `json:"reference,omitempty"`
 	// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
 	Numbered transfer.Numbered `json:"numbered,omitzero"`
@@ -36,8 +37,6 @@ type Order struct {
 	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
 	// It is not in the JSON, which a sponsor gets, so store it beside that.
 	NewSince time.Time `json:"-"`
-	// ThisRouteOnly is the caller's word that its text was never sent on another route, so no other route is asked.
-	ThisRouteOnly bool `json:"-"`
 
 	// Fast offers a deposit to fillers. One that pays the recipient at once keeps FillFeeBps ten-thousandths of the Amount, and zero means
 	// DefaultFillFeeBps. If nobody does, the recipient gets the whole Amount at the usual time. A reference pays once at any speed.

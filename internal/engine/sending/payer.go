@@ -24,8 +24,6 @@ type payer struct {
 	endpoint *reading.Ledger
 	account  *txmgr.Account
 	views    *lru.Cache[common.Hash, *reading.View]
-	// firstNonce is the key's next one in the nodes' pools, as first read.
-	firstNonce reading.Memo[struct{}, uint64]
 	// mustLook is set by a call that has just begun, which must see whatever its caller has seen.
 	mustLook atomic.Bool
 
@@ -37,19 +35,14 @@ type payer struct {
 
 // payerOf returns the one owner of a key's nonces. Call leave when the call has ended.
 func (c *Client) payerOf(l *reading.Ledger, key reading.Key) (_ *payer, leave func()) {
-	p, leave := c.sharedPayer(l, key)
-	p.mustLook.Store(true)
-	return p, leave
-}
-
-// sharedPayer is payerOf for a call that has begun already.
-func (c *Client) sharedPayer(l *reading.Ledger, key reading.Key) (_ *payer, leave func()) {
 	payers, _ := c.shared.payers.LoadOrStore(l.ChainID, new(perAccount[*payer]))
-	return payers.(*perAccount[*payer]).use(key.Address(), func() *payer {
+	p, leave := payers.(*perAccount[*payer]).use(key.Address(), func() *payer {
 		p := &payer{Guesser: l.Nodes.Overtaking(l.MaxHeadAge), endpoint: l, views: lru.NewCache[common.Hash, *reading.View](keptViews)}
 		p.account = txmgr.NewAccount(p, l.ChainID, key, l.MaxFeeGwei)
 		return p
 	})
+	p.mustLook.Store(true)
+	return p, leave
 }
 
 // Head gives the block of look. Between blocks it asks the nodes only now and then.

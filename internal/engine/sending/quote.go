@@ -3,7 +3,6 @@ package sending
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -55,18 +54,18 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err := checkAmount(found.Outbox, order.Amount); err != nil {
 			return reading.Quote{}, fmt.Errorf("%w (as of %s)", err, both.AsOf().Blocks(c.Deployment))
 		}
-		quote := found.quote(from, order)
+		quote := found.quote(c, from, order)
 		if found.queue.AtBest().Wait(quote.Lane, order.Amount) != found.queue.Wait(quote.Lane, order.Amount) {
 			return reading.Quote{}, errUnreadQueue
 		}
-		if quote.Refusal == "" && ReferenceOf(order) != (reading.Reference{}) { // An unknown sender is like no lost transfer's.
-			if err = checkNotLost(ctx, found.Snapshot, cmp.Or(from, common.MaxAddress), []Order{order}); errors.Is(err, reading.ErrRefused) {
-				quote.Refusal, err = reading.ReasonOf(err).Error(), nil
+		if quote.Refusal == "" {
+			judge := c
+			if ReferenceOf(order) == (reading.Reference{}) {
+				judge = c.Skipping(skipLost)
 			}
-		}
-		if err == nil && quote.Refusal == "" {
-			if err = c.checkLastLedger(ctx, found.Destination, []Order{order}); errors.Is(err, reading.ErrRefused) && !errors.Is(err, reading.ErrCannotTell) {
-				quote.Refusal, err = reading.ReasonOf(err).Error(), nil
+			verdicts := make([]Verdict, 1) // An unknown sender is like no lost transfer's.
+			if err = judge.lookFurther(ctx, found, docket{from: cmp.Or(from, common.MaxAddress), orders: []Order{order}}, verdicts); verdicts[0].Err != nil {
+				quote.Refusal = verdicts[0].Err.Error()
 			}
 		}
 		if err == nil && quote.Fast != nil {
@@ -80,7 +79,7 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 	})
 }
 
-func (c *conditions) quote(from common.Address, order Order) reading.Quote {
+func (c *conditions) quote(judge *Client, from common.Address, order Order) reading.Quote {
 	lane := c.Outbox.Limits().LaneOf(order.Amount)
 	wait := c.queue.Wait(lane, order.Amount)
 	quote := reading.Quote{
@@ -105,7 +104,7 @@ func (c *conditions) quote(from common.Address, order Order) reading.Quote {
 	if order.Fast {
 		quote.Fast = &reading.FastQuote{FeeBps: order.FillFeeBps, Fee: order.Amount - order.least(), Received: order.least()}
 	}
-	if refusal := c.refusal(from, []Order{order}); refusal != nil {
+	if refusal := c.verdictOn(judge.Skipping(skipRecipient), from, order).Err; refusal != nil {
 		quote.Fits, quote.Refusal = false, reading.ReasonOf(refusal).Error()
 	}
 	return quote

@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/engine/reading"
-	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -42,49 +41,27 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		if err := both.Behind(); err != nil {
 			return Review{}, err
 		}
-		found, err := c.readConditions(ctx, both, nil, orders)
-		if err != nil {
-			return Review{}, err
-		}
 		source := both[orders[0].Direction.Source()]
 		uses, err := source.LookUpPaidFirst(ctx, reading.ClaimsOf(from, asked))
 		if err == nil {
 			err = source.MarkFinal(ctx, uses)
 		}
-		if err == nil && source.Side == protocol.Ashgrove {
-			uses, err = both[protocol.Brindle].WithOwnEnds(ctx, uses)
-		}
-		var payers []RowPayer
-		if err == nil {
-			payers, err = rowPayers(ctx, source, orders, func(i int) common.Hash { return uses[i].Hash })
-		}
-		if err == nil && payers != nil {
+		if err == nil && slices.ContainsFunc(orders, func(o Order) bool { return o.IsRow }) {
 			err = source.AddFillFees(ctx, uses)
-		}
-		anywhere := slices.Clone(uses)
-		if err == nil && slices.ContainsFunc(orders, func(o Order) bool { return !o.ThisRouteOnly }) {
-			err = c.AddElsewhere(ctx, source, anywhere)
-		}
-		var otherRows []error
-		if err == nil {
-			otherRows, err = c.rowsPaidElsewhere(ctx, source, orders)
 		}
 		if err != nil {
 			return Review{}, err
 		}
-		j, verdicts := judgement{conditions: found}, make([]Verdict, len(orders))
-		for i, order := range orders {
-			if anywhere[i].IsUsed() {
-				verdicts[i] = usedVerdict(anywhere[i].Use)
-			} else if paid := rowVerdict(payers, i); paid.Err != nil {
-				verdicts[i] = paid
-			} else if otherRows[i] != nil {
-				verdicts[i] = Verdict{Obstacle: ReferenceUsed, Err: otherRows[i]}
-			} else if obstacle, err := j.checkAlone(order); err != nil {
-				verdicts[i] = Verdict{Obstacle: obstacle, Err: reading.ReasonOf(err)}
-			}
+		// The caller may only want to know what has been paid. Sending makes the other checks.
+		judge := c.Skipping(skipStop | skipMeans | skipFills | skipLost | skipLastLedger)
+		found, verdicts, err := judge.judge(ctx, source, both[orders[0].Direction.Destination()], docket{from: from, orders: orders, claims: uses})
+		if i := slices.IndexFunc(verdicts, Verdict.IsDoubtful); i >= 0 {
+			err = verdicts[i].Err
 		}
-		review := Review{verdicts, make([]*transfer.Transfer, len(orders)), payers, both.AsOf()}
+		if err != nil {
+			return Review{}, err
+		}
+		review := Review{verdicts, make([]*transfer.Transfer, len(orders)), found.rowPayers, both.AsOf()}
 		transfers, err := c.TransfersOf(ctx, both, orders[0].Direction, uses)
 		type origin struct {
 			reading.OwnRef
@@ -101,8 +78,4 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		}
 		return review, err
 	})
-}
-
-func usedVerdict(use reading.Use) Verdict {
-	return Verdict{Obstacle: ReferenceUsed, Err: &reading.UsedError{Uses: []reading.Use{use}}, Use: &use}
 }

@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // MaxRows is the most rows of a payroll in one batch.
@@ -43,8 +45,9 @@ func (c *Client) Has(ctx context.Context, direction protocol.Direction, feature 
 	return features.Has(feature), err
 }
 
-// rowPayers returns the payer of each order that is a row, given the text of each. It is nil if none is, or if the end has no rows.
-func rowPayers(ctx context.Context, at *reading.View, orders []Order, textOf func(int) common.Hash) ([]RowPayer, error) {
+// rowPayers returns the payer of each order that is a row, given a claim on each text. It is nil if none is, or if the end has no rows.
+// A row that release 0.4.0 paid on a further route is there under its plain text.
+func rowPayers(ctx context.Context, at *reading.View, orders []Order, texts []reading.Claim) ([]RowPayer, error) {
 	if !slices.ContainsFunc(orders, func(o Order) bool { return o.IsRow }) {
 		return nil, nil
 	}
@@ -52,7 +55,22 @@ func rowPayers(ctx context.Context, at *reading.View, orders []Order, textOf fun
 	if err != nil {
 		return nil, err
 	}
-	return readRows(ctx, at, features.Parts.Rows, orders, textOf)
+	asked, hashes := slices.Clone(orders), make([]common.Hash, len(orders))
+	var places []int
+	for i, order := range orders {
+		hashes[i] = texts[i].Hash
+		if plain, isTied := transfer.CutRoute(at.Route, order.Reference); isTied {
+			asked, hashes, places = append(asked, order), append(hashes, reading.Text(plain).Ref()), append(places, i)
+		}
+	}
+	payers, err := readRows(ctx, at, features.Parts.Rows, asked, func(i int) common.Hash { return hashes[i] })
+	if err != nil || payers == nil {
+		return nil, err
+	}
+	for n, i := range places {
+		payers[i] = cmp.Or(payers[i], payers[len(orders)+n])
+	}
+	return payers[:len(orders)], nil
 }
 
 // readRows is rowPayers for a record of rows, which is zero if there is none.
@@ -80,22 +98,4 @@ func readRows(ctx context.Context, at *reading.View, record common.Address, orde
 		return none, err
 	})
 	return payers, at.Named(err)
-}
-
-// rowVerdict returns the verdict on an order whose row is paid, and otherwise the zero one.
-func rowVerdict(payers []RowPayer, index int) Verdict {
-	if payers == nil || payers[index] == (RowPayer{}) {
-		return Verdict{}
-	}
-	return Verdict{Obstacle: RowPaid, Err: &RowPaidError{payers[index]}, Payer: payers[index]}
-}
-
-func checkRowsUnpaid(ctx context.Context, found *conditions, orders []Order) error {
-	payers, err := rowPayers(ctx, found.Source, orders, func(i int) common.Hash { return orders[i].Ref() })
-	for i := 0; err == nil && i < len(payers); i++ {
-		if paid := rowVerdict(payers, i).Err; paid != nil {
-			return found.dated(blame(orders, i, paid))
-		}
-	}
-	return err
 }

@@ -100,9 +100,51 @@ type payment struct {
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
 	// isSigned means that its sender has signed it already, and so has decided that it is no lost transfer.
-	isSigned   bool
-	afterEmpty uint64          // the nonce after that of its empty transaction, if it has sent one
-	found      []reading.Claim // for each order, at the last look
+	isSigned bool
+	found    []reading.Claim // for each order, at the last look
+}
+
+// of returns the client that judges a payment. A signature names its route, and its maker has decided the rest.
+func (c *Client) of(p *payment) *Client {
+	if !p.isSigned {
+		return c
+	}
+	return c.ofSigned()
+}
+
+func (c *Client) ofSigned() *Client {
+	judge := c.Skipping(skipFills | skipLastLedger | skipLost)
+	judge.named = c.Route.Name
+	return judge
+}
+
+// preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
+// reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
+func (c *Client) preflight(ctx context.Context, source *reading.View, p *payment) error {
+	d := docket{from: p.from, orders: p.orders, claims: p.found, isWhole: true}
+	found, verdicts, err := c.of(p).judge(ctx, source, nil, d)
+	if err != nil {
+		return err
+	}
+	var paid []reading.Claim
+	for _, verdict := range verdicts {
+		if verdict.IsDoubtful() {
+			return verdict.Err
+		} else if verdict.Use != nil {
+			verdict.Use.Conflict = true
+			paid = append(paid, reading.Claim{Use: *verdict.Use})
+		}
+	}
+	switch cause := (&reading.UsedError{Uses: reading.UsesOf(paid)}); {
+	case !reading.AreFinal(paid):
+		return fmt.Errorf("%w, %w", cause, reading.ErrNotFinal)
+	case len(paid) > 0:
+		return reading.Doubted(reading.Refuse("%w", cause), found.views.Behind())
+	}
+	if err = found.dated(refusalOf(p.orders, verdicts)); err == nil && len(p.orders) == 1 && c.Settings.Quoted != nil {
+		c.Settings.Quoted(found.quote(c.of(p), p.from, p.orders[0]))
+	}
+	return err
 }
 
 // isUsed reports whether any of the references has been used.
@@ -124,11 +166,6 @@ func (p *payment) isUsed(ctx context.Context, at *reading.View) (_ bool, err err
 // sendOnce sends a payment until one of its references is used. next is called at a block where none is, and returns an
 // approval or the calldata of the payment.
 func (c *Client) sendOnce(ctx context.Context, payer reading.Key, p *payment, next func(*reading.View, reading.LedgerState) (step, error)) (Sent, error) {
-	release, err := c.hold(p)
-	if err != nil {
-		return Sent{}, err
-	}
-	defer release()
 	source, admitted, isSpendable := c.Source(p.orders[0].Direction), false, false
 	var trouble error
 	var epoch uint64 // of the admission, which does not outlast a repair
@@ -145,9 +182,6 @@ func (c *Client) sendOnce(ctx context.Context, payer reading.Key, p *payment, ne
 			}
 			state, err := at.State(ctx)
 			if err == nil && (!admitted || state.Epoch != epoch) {
-				if empty, err := c.stepBehindEarlier(ctx, at, accountOf(payer).Key, p); empty.isEmpty || err != nil {
-					return empty, err
-				}
 				err = c.preflight(ctx, at, p)
 				admitted, epoch = err == nil, state.Epoch
 			}
@@ -222,8 +256,11 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, our
 		return Sent{}, fmt.Errorf("only one node says that the reference has been paid or cancelled: %w", at.Behind)
 	}
 	err := c.Settle(ctx, at, used)
-	if err == nil && len(c.sharedTexts(p)) > 0 { // A cancelled text must not pass for one that was never paid.
-		err = c.AddElsewhere(ctx, at, used)
+	if err == nil { // A cancelled text must not pass for one that was never paid.
+		err = c.AddUntied(ctx, at, used, nil)
+	}
+	if misplaced := c.of(p).checkUnpaidAreOwn(reading.UsesOf(used)); err == nil && misplaced != nil {
+		err = reading.Refuse("%w", misplaced)
 	}
 	for i, one := range used {
 		used[i].Conflict = one.Conflict || one.Payment != nil && (one.Payment.Instant || one.Payment.Route != "")

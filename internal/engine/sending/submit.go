@@ -113,7 +113,7 @@ func (s *submission) run(ctx context.Context) {
 		}
 		switch at := s.seenAt; {
 		case at != nil && o.found.IsUsed() && (!at.IsAlone || o.sends == 0):
-			p := payment{from: o.From, orders: []Order{o.Order}, found: []reading.Claim{o.found}}
+			p := payment{from: o.From, orders: []Order{o.Order}, found: []reading.Claim{o.found}, isSigned: true}
 			o.result.Sent, o.result.Err = s.client.resultOf(ctx, &p, at, hashes)
 			s.client.Saw(o.result.MinBlock)
 		case o.refusal == nil:
@@ -187,8 +187,7 @@ func (s *submission) alone(ctx context.Context, at *reading.View) (step, error) 
 // admit makes the checks of Submit, once for each order. An order that passes them uses up its sender's funds.
 func (s *submission) admit(ctx context.Context, at *reading.View, state reading.LedgerState) error {
 	fresh := slices.DeleteFunc(s.open(), func(o *submitted) bool { return o.isAdmitted })
-	s.client.refusePaidElsewhere(ctx, at, fresh)
-	if fresh = slices.DeleteFunc(fresh, func(o *submitted) bool { return o.refusal != nil }); len(fresh) == 0 {
+	if len(fresh) == 0 {
 		return nil
 	}
 	orders, senders := make([]Order, len(fresh)), map[common.Address]bool{}
@@ -197,22 +196,21 @@ func (s *submission) admit(ctx context.Context, at *reading.View, state reading.
 			senders[o.From] = true
 		}
 	}
-	found, err := s.client.conditionsAt(ctx, at, slices.Collect(maps.Keys(senders)), orders)
+	found, err := s.client.conditionsAt(ctx, at, nil, slices.Collect(maps.Keys(senders)), orders)
 	if err != nil {
 		return err
 	}
 	s.found = found
-	lowest := map[common.Address]uint64{}
+	judge, lowest := s.client.ofSigned(), map[common.Address]uint64{}
 	for _, o := range fresh {
 		if _, isKnown := found.funds[o.From]; !isKnown {
 			found.funds[o.From] = o.standing.Funds
 		}
 		held := found.funds[o.From]
 		held.Allowed = maps.Clone(held.Allowed) // The view keeps a lone sender's.
-		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.judge(o.From, o.Order))
-		if err != nil {
-			o.obstacle, _ = (&judgement{conditions: new(*found), from: o.From, left: held.Balance}).admit(o.Order)
-		}
+		verdict := found.verdictOn(judge, o.From, o.Order)
+		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.dated(verdict.Err))
+		o.obstacle = verdict.Obstacle
 		number, isInWindow := o.windowNumber()
 		if first, isKnown := lowest[o.From]; err == nil && isKnown && isInWindow && !o.isBeyond {
 			err = checkWindowSpan(first, number)

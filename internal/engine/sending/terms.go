@@ -129,10 +129,15 @@ func (c *Client) lastChain(o Order) uint64 {
 func (c *Client) Pays(paid *reading.Payment, o Order) bool { return c.pays(paid, o.asSent()) }
 
 func (c *Client) pays(paid *reading.Payment, o Order) bool {
-	if paid == nil || paid.To != o.To || paid.LastChain != c.lastChain(o) || paid.Instant || paid.Spelling+paid.Route != "" {
-		return false
-	} else if o.IsRow {
-		return paid.Amount-protocol.Offer{FeeBps: paid.FillFeeBps}.Fee(paid.Amount) == o.least()
+	return paid.Pays(c.due(o)) && !paid.Instant && paid.Spelling == ""
+}
+
+// Due returns what an order is to pay.
+func (c *Client) Due(o Order) reading.Due { return c.due(o.asSent()) }
+
+func (c *Client) due(o Order) reading.Due {
+	if o.IsRow {
+		return reading.Due{To: o.To, Amount: o.least(), IsNet: true}
 	}
-	return paid.Amount == o.Amount
+	return reading.Due{To: o.To, Amount: o.Amount, LastChain: c.lastChain(o)}
 }

@@ -22,14 +22,6 @@ func CheckRecipient(d protocol.Deployment, to common.Address) error {
 // CheckOrder refuses an order that is invalid regardless of the ledgers' state.
 func CheckOrder(d protocol.Deployment, order Order) error { return reading.ReasonOf(order.validate(d)) }
 
-// CheckRecipientIn is CheckRecipient for the contracts of every route.
-func CheckRecipientIn(network protocol.Network, to common.Address) error {
-	if bridge.IsDeadEndOfAny(network, to) {
-		return reading.ReasonOf(refuseDeadEnd(to))
-	}
-	return nil
-}
-
 // CheckSigned is CheckOrder for a signed order on one route of a network. It also refuses fields that the order's Form does not sign.
 func CheckSigned(network protocol.Network, route protocol.Route, a Authorization) error {
 	return reading.ReasonOf(a.validateIn(network, route))
