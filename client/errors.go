@@ -5,6 +5,7 @@ import (
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/transfer"
 )
 
 var (
@@ -28,6 +29,9 @@ var (
 
 	// ErrRetired comes with the refusal of a deposit on a route that takes no more.
 	ErrRetired = sending.ErrRetired
+
+	// ErrOtherRoute comes with the refusal of a reference that belongs to another route, or that needs its route to be named with On.
+	ErrOtherRoute = transfer.ErrOtherRoute
 
 	// ErrMissingFeature comes with the refusal of an order that the route's contracts are too old for.
 	ErrMissingFeature = bridge.ErrMissingFeature

@@ -45,6 +45,7 @@ const (
 	Unsupported      = sending.Unsupported  // The route's contracts lack a feature that the order needs.
 	CannotGoOn       = sending.CannotGoOn   // The route that an onward transfer names would not take it.
 	OnwardPaused     = sending.OnwardPaused // That route is paused, or not open yet.
+	OtherRoute       = sending.OtherRoute
 	RowPaid          = sending.RowPaid
 )
 

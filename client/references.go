@@ -33,9 +33,8 @@ const (
 	Expired   = reading.Expired // It is a number behind its window. It may or may not have been paid, and never will be now.
 )
 
-// LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly,
-// and any text is if another route has paid it.
+// LookUp says which of a sender's references are used in a direction. It refuses one that is another route's and is not paid, and a text
+// that is neither clean nor used, because either may have been paid. A text is also Paid if an earlier release paid it instantly or on another route.
 func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	return c.engine.LookUp(ctx, direction, from, references...)
 }
@@ -46,8 +45,9 @@ const MaxCancel = sending.MaxCancel
 // Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
 // It works while the bridge is paused, and is safe to call again. It returns once the state of every reference is final.
 //
-// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made on any route,
-// and will not be made on this one. It does not show whether a filler has paid a fast deposit that a reorg then dropped.
+// A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made and never will be.
+// Another route's reference is used up too, and the error then names that route.
+// It does not show whether a filler has paid a fast deposit that a reorg then dropped.
 func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Direction, unwanted ...Reference) (Uses, error) {
 	return c.engine.Cancel(ctx, key, direction, unwanted...)
 }

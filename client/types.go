@@ -92,7 +92,11 @@ type Call = sending.Call
 //		Trouble func(error) `toml:"-"`
 //		// Quoted, if set, is given the quote of each single order that has passed its checks, before that is signed.
 //		Quoted func(Quote) `toml:"-"`
+//		// contains filtered or unexported fields
 //	}
+//
+//	// NamedRoute returns the name of the route in use. It is empty if that is the first, and On was not given its name.
+//	func (c Config) NamedRoute() string
 //
 //	// On returns the Config with another route in use. No name means the first. It fails if there are no nodes for that route.
 //	func (c Config) On(name string) (Config, error)
@@ -232,7 +236,8 @@ type Obstacle = sending.Obstacle
 //		To        common.Address     `json:"to"`
 //		Amount    protocol.Amount    `json:"amount"`
 //		// Reference is the sender's own name for the payment. Only its hash is stored on the ledger, so it must pass transfer.CheckReference.
-//		// It is the idempotency key: one order is paid for each direction, sender and reference.
+//		// It is the idempotency key: one order is paid for each direction, sender and reference. On any route but the first, it must begin
+//		// with the route's name and a colon, as a series must with the name and a dot. See transfer.RouteOf.
 //		Reference string `json:"reference,omitempty"`
 //		// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
 //		Numbered transfer.Numbered `json:"numbered,omitzero"`
@@ -245,8 +250,6 @@ type Obstacle = sending.Obstacle
 //		// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
 //		// It is not in the JSON, which a sponsor gets, so store it beside that.
 //		NewSince time.Time `json:"-"`
-//		// ThisRouteOnly is the caller's word that its text was never sent on another route, so no other route is asked.
-//		ThisRouteOnly bool `json:"-"`
 //
 //		// Fast offers a deposit to fillers. One that pays the recipient at once keeps FillFeeBps ten-thousandths of the Amount, and zero means
 //		// DefaultFillFeeBps. If nobody does, the recipient gets the whole Amount at the usual time. A reference pays once at any speed.
@@ -297,7 +300,7 @@ type OrderError = sending.OrderError
 //		Amount protocol.Amount `json:"amount"`
 //		Tx     common.Hash     `json:"tx"`
 //		Block  uint64          `json:"block"`
-//		// Spelling is the unclean text under which it was paid, if that is not the reference itself. See transfer.ReferenceTwins.
+//		// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without its route's name.
 //		Spelling string `json:"spelling,omitempty"`
 //		// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
 //		Instant bool `json:"instant,omitempty"`
@@ -312,8 +315,11 @@ type OrderError = sending.OrderError
 //		OtherBridge common.Address `json:"other_bridge,omitzero"`
 //	}
 //
-//	// Is reports whether there is a payment, of an amount to a recipient, that can be followed on this bridge under its own reference.
-//	func (p *Payment) Is(to common.Address, amount protocol.Amount, isInstant bool) bool
+//	// Is is Pays for a payment that is to be followed on this bridge, under its own reference.
+//	func (p *Payment) Is(due Due, isInstant bool) bool
+//
+//	// Pays reports whether there is a payment, on the route that was asked, of what is due. Its speed and its spelling make no difference.
+//	func (p *Payment) Pays(due Due) bool
 type Payment = reading.Payment
 
 // Quote gives the conditions that a new transfer would meet.
@@ -512,6 +518,9 @@ type Uses = reading.Uses
 //		Use      *Use     // with ReferenceUsed or Unreadable. It has no State if the nodes cannot tell.
 //		Payer    RowPayer // with RowPaid
 //	}
+//
+//	// IsDoubtful reports whether the nodes do not show what has become of the order's reference.
+//	func (v Verdict) IsDoubtful() bool
 type Verdict = sending.Verdict
 
 // WaitOptions adjust a wait. The zero value waits until the transfers have ended, and reports no progress.

@@ -121,7 +121,9 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [paying-a-file-review](paying-a-file-review.md) | A second reading of `trestle pay` found seven faults. Each machine now archives its runs, and a changed reference is refused. |
 | [one-payer](one-payer.md) | A payroll names its payer, and the searches for other payers are deleted. |
 | [any-bridge-as-recipient](any-bridge-as-recipient.md) | One simulated call recognizes any bridge's contracts among 256 recipients. |
-| [client-engine](client-engine.md) | The client is a thin layer over three packages, and a text is paid on one route. |
+| [client-engine](client-engine.md) | The client is a thin layer over three packages. **Its comparing of routes was replaced** by [a-reference-has-one-route](a-reference-has-one-route.md). |
+| [a-reference-has-one-route](a-reference-has-one-route.md) | A text or a series names its route, and the others refuse it without asking. What 0.4.0 began ends under its old reference. |
+| [one-judge](one-judge.md) | One function gives each order its verdict, and a caller names the checks that it leaves out. |
 | [rows-across-payers](rows-across-payers.md) | A payroll follows whoever has paid a row, and never calls a stranger's payment its own. |
 | [routes-in-the-browser](routes-in-the-browser.md) | The SDK has a client for each route, and a page of the web app shows one route. |
 

@@ -24,6 +24,12 @@ func CutRoute(route, text string) (_ string, found bool) {
 	return strings.CutPrefix(text, TextOn(route, ""))
 }
 
+// IsTied reports whether a text begins with the name of any route.
+func IsTied(network protocol.Network, text string) bool {
+	name, _, hasName := strings.Cut(text, ":")
+	return hasName && slices.Contains(network.Names(), name)
+}
+
 // RouteOf returns the route to which a text or a numbered reference belongs. A text names it as in "cedar:invoice-7", and a series as in
 // "cedar.payroll" or "cedar". One that names none is the first route's, except that every route has the default series and the window.
 func RouteOf(network protocol.Network, text string, numbered Numbered) (_ protocol.Route, isAnyRoutes bool) {

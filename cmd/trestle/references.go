@@ -118,9 +118,6 @@ func (w *wallet) concludeCancel(payer payroll.Payer, found client.Uses, lists []
 	}
 	var report strings.Builder
 	fmt.Fprintf(&report, "%sThat binds only %s, and no gateway or other account.\n", describeUses(w.file.Deployment, found), payer)
-	if len(w.file.Network) > 1 {
-		report.WriteString("Another route can still pay what is cancelled on this one.\n")
-	}
 	for _, text := range texts {
 		if other, is := others[text]; is {
 			fmt.Fprintf(&report, "NOT STOPPED: %q is a row of a payroll that %s pays.\n", text, other)

@@ -95,7 +95,11 @@ func (s *sendCommand) command(name, summary string) *cobra.Command {
 
 AMOUNT is in dollars, such as 12.50. Running the same command again with the same --ref or --number
 never pays twice, so that is the thing to do after a crash, a timeout or a reorg. The same holds
-for a reference that another program has sent or is still sending, alone or in a batch.`,
+for a reference that another program has sent or is still sending, alone or in a batch.
+
+A reference belongs to one route. On any route but the first, --ref begins with the route's name,
+as in cedar:invoice-7, and so does --series, as in cedar.payroll. Where there are several routes,
+a --number without a --series needs --route.`,
 		Args: cobra.ExactArgs(1),
 	}, s.run)
 	flags := command.Flags()
@@ -105,7 +109,6 @@ for a reference that another program has sent or is still sending, alone or in a
 	flags.StringArrayVar(&s.series, "series", nil, seriesUsage)
 	command.MarkFlagsMutuallyExclusive("ref", "number")
 	registerNewSince(flags, &s.order.NewSince, "the payment")
-	flags.BoolVar(&s.order.ThisRouteOnly, "this-route-only", false, "say that the --ref was never sent on another route, so that no other is asked")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return withReplacePending(command)
@@ -155,7 +158,9 @@ func (s *sendCommand) run(ctx context.Context, w *wallet, args []string) (err er
 		order.To = key.Address()
 	}
 	if order.Reference == "" && s.number == "" {
-		order.Reference, order.NewSince, order.ThisRouteOnly = strings.ToLower(rand.Text()), time.Now(), true
+		if order.Reference, order.NewSince = strings.ToLower(rand.Text()), time.Now(); len(w.file.Network) > 1 {
+			order.Reference = transfer.TextOn(w.Route().Name, order.Reference)
+		}
 	}
 
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.

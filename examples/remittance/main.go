@@ -56,7 +56,8 @@ func main() {
 	fmt.Println("paid in", paidIn.Amount)
 
 	// She cashes 60 out, with one signature that covers the fee.
-	ledgers := must(client.Open(must(client.LoadFile(os.Args[2])).Config))
+	file := must(client.LoadFile(os.Args[2]))
+	ledgers := must(client.Open(must(file.On(paidIn.Route)))) // Each route has its own window.
 	defer ledgers.Close()
 	quote := must(partner.Quote(ctx, protocol.Payouts, 60*protocol.Unit))
 	order := quote.Price(client.NumberedBurn(customer.Address(), quote.Amount, transfer.WindowSeries, 1))

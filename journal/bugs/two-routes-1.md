@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/engine/sending -run 'TestATextThatIsSignedForOneRoute|TestARowThatAnotherPayerHasPaidOnAnotherRoute'
+Test: go test ./internal/engine/sending -run TestEveryOtherRouteRefusesAReference
 
 # One reference could pay on two routes
 
@@ -9,7 +9,7 @@ Each route has its own `References` and `Rows`, so only a client compares routes
 Both tests failed before. Numbered references are a route's own. A `Sponsor`, and so a gateway, compares signed deposits and not signed burns, since one dead destination would hold up every route's burns.
 All this is of one sender. A gateway has a treasury for each route, and [compares those itself](two-routes-3.md).
 
-What is left is [open](two-routes-1b.md).
+That design left [two-routes-1b](two-routes-1b.md), and has been replaced by [a-reference-has-one-route](../a-reference-has-one-route.md). The proof below assumes that a text is valid on every route.
 
 ## Why no more can be promised
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/engine/sending -run TestADeadDestinationHoldsUpNoPlanOfAnotherRoute
+Test: go test ./internal/engine/sending -run TestASlowDestinationHoldsUpNoPlanOfAnotherRoute
 
 # A dead destination held up another route's instant payments
 
@@ -20,4 +20,4 @@ Test: go test ./internal/engine/sending -run TestADeadDestinationHoldsUpNoPlanOf
 
 **Cost.** A text that meets a sudden delay waits for its next turn, which is at least 10 s later.
 
-**What is left** is [open](two-routes-2b.md).
+That left [two-routes-2b](two-routes-2b.md), whose fix replaced this one: a plan no longer asks another destination.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store ./internal/engine/sending -run 'TestALedgerReferenceIsTakenOnOneRoute|TestACommitFailsIfAnotherRouteHasTaken|TestRoutesThatRace|TestAPlanRefusesATextThatTheSendersOtherAccountHasPaid' && go test -C lab ./e2e -run TestAGatewayPaysALedgerReferenceOnOneRouteOnly
+Test: go test ./internal/services/gateway/store ./internal/engine/sending -run 'TestALedgerReferenceIsTakenOnOneRoute|TestAPlanRefusesATextThatTheSendersOtherAccountHasPaid' && go test -C lab ./e2e -run TestAGatewayPaysALedgerReferenceOnOneRouteOnly
 
 # A gateway paid one `ledger_reference` once on each route
 
@@ -21,4 +21,4 @@ The question goes to the same nodes as before, so a dead destination holds up wh
 
 **Cost.** A commit that has texts takes one more round trip, and one for each other route. That was not timed. Other commits make no new query.
 
-**What is left.** A replica asks only the destinations that its file lists. So if separate replicas serve two routes, a payout's text can pay on both once the first has been pruned. That is part of [two-routes-1b](two-routes-1b.md).
+**Since then** a text belongs to one route ([a-reference-has-one-route](../a-reference-has-one-route.md)). The holds on other routes and the question to other destinations are gone. The database and the home ledger are still read, for what 0.4.0 accepted.

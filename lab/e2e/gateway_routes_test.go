@@ -107,20 +107,24 @@ func TestAGatewayPaysALedgerReferenceOnOneRouteOnly(t *testing.T) {
 		return company.Create(w.ctx, text+"-on-"+route, payments.Request{Route: route, Recipient: recipient, Amount: dollar, LedgerReference: text})
 	}
 
-	// Another program pays with the first route's treasury, so only the ledger knows of it, as of a payment that has been pruned.
+	// Release 0.4.0 has paid a plain text with cedar's treasury, and only the ledger knows of it, as of a payment that has been pruned.
 	replica := w.net.WithRole(network.Gateway)[0]
-	_, routes, err := must.Get(gateway.LoadConfig(w.net.ConfigFile(replica))).Open("brindle", nil)
+	_, routes, err := must.Get(gateway.LoadConfig(w.net.ConfigFile(replica))).Open("cedar", nil)
 	w.must(err)
 	defer routes[0].Bridge.Close()
 	thaw := w.net.Process(replica.Name).Freeze() // The two would otherwise compete for a nonce.
-	must.Get(routes[0].Bridge.Send(w.ctx, routes[0].Key, sending.Deposit(recipient, dollar, "old")))
+	must.Get(routes[0].Bridge.Skipping(sending.SkipRoute).Send(w.ctx, routes[0].Key, sending.Deposit(recipient, dollar, "old")))
 	w.must(thaw())
-	if again := must.Get(company.Wait(w.ctx, must.Get(create("cedar", "old")).ID)); again.Status != payments.Failed || !strings.Contains(again.Reason.Message, "on the route brindle") {
+	if again := must.Get(company.Wait(w.ctx, must.Get(create("brindle", "old")).ID)); again.Status != payments.Failed || !strings.Contains(again.Reason.Message, "on the route cedar") {
 		t.Errorf("the text that the other treasury has paid is %+v", again.Progress)
 	}
 
-	must.Get(create("cedar", "new"))
-	if _, err := create("brindle", "new"); !errors.Is(err, payments.ReferenceInUse) {
-		t.Errorf("the text that the other route has taken gets %v", err)
+	for text, routes := range map[string][2]string{"new": {"brindle", "cedar"}, "cedar:new": {"cedar", "brindle"}} {
+		if _, err := create(routes[1], text); !errors.Is(err, payments.InvalidRequest) || !strings.Contains(err.Error(), "belongs to the route "+routes[0]) {
+			t.Errorf("%q gets %v on %s", text, err, routes[1])
+		}
+		if paid := must.Get(company.Wait(w.ctx, must.Get(create(routes[0], text)).ID)); paid.Status != payments.Succeeded {
+			t.Errorf("%q is %+v on %s", text, paid.Progress, routes[0])
+		}
 	}
 }

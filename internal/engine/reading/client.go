@@ -58,7 +58,7 @@ type Ledger struct {
 	MaxFeeGwei                 uint64
 	MaxHeadAge                 time.Duration
 	CacheDir                   string
-	isFurther                  bool // Its route is not the first.
+	IsFurther                  bool // Its route is not the first.
 	oldBatches, hearsayBatches batchesByOwner
 	expired                    atomic.Pointer[expiredUpTo]
 	signedBurns                recentMemos[common.Hash, logged] // by block

@@ -8,8 +8,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// addInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
-func (v *View) addInstant(ctx context.Context, deposits []Claim) error {
+// AddInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
+func (v *View) AddInstant(ctx context.Context, deposits []Claim) error {
 	var texts []Claim
 	var places []int
 	for i, one := range deposits {
@@ -51,7 +51,7 @@ func (c *Reader) Settle(ctx context.Context, at *View, found []Claim) error {
 // WithOwnEnds returns one sender's claims of Ashgrove, with Brindle's word on each cancelled text.
 func (v *View) WithOwnEnds(ctx context.Context, deposits []Claim) ([]Claim, error) {
 	texts := slices.DeleteFunc(slices.Clone(deposits), func(one Claim) bool { return !one.IsCancelledText() })
-	if err := v.addInstant(ctx, texts); err != nil {
+	if err := v.AddInstant(ctx, texts); err != nil {
 		return nil, err
 	}
 	settled := slices.Clone(deposits)

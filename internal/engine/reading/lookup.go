@@ -90,15 +90,22 @@ func (v *View) LookUp(ctx context.Context, asked []Claim, others ...Inquiry) ([]
 }
 
 // twinsOf returns the other texts under which a text's payment may have been made on the route.
-// SECURITY: release 0.4.0 paid plain texts on further routes, and their senders now put the route's name before them.
 func (l *Ledger) twinsOf(text string) []string {
-	twins := transfer.ReferenceTwins(text)
-	if plain, isTied := transfer.CutRoute(l.Route, text); isTied && plain != "" {
-		return append(twins, plain)
-	} else if l.isFurther {
-		return append(twins, transfer.TextOn(l.Route, text))
+	if twin := l.RouteTwin(text); twin != "" {
+		return append(transfer.ReferenceTwins(text), twin)
 	}
-	return twins
+	return transfer.ReferenceTwins(text)
+}
+
+// RouteTwin returns a text without the route's name before it, or with it on a further route. It is empty if there is no such other text.
+// SECURITY: release 0.4.0 paid plain texts on further routes, and their senders now put the route's name before them.
+func (l *Ledger) RouteTwin(text string) string {
+	if plain, isTied := transfer.CutRoute(l.Route, text); isTied {
+		return plain
+	} else if l.IsFurther && text != "" {
+		return transfer.TextOn(l.Route, text)
+	}
+	return ""
 }
 
 // ReadStates asks the References contract about some claims, as of a block.

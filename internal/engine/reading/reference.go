@@ -137,32 +137,6 @@ type Uses struct {
 	AsOf transfer.AsOf `json:"as_of"`
 }
 
-// LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid. A deposit's text is also Paid if an earlier release paid it instantly,
-// and any text is if release 0.4.0 paid it on another route.
-func (c *Reader) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
-	if err := ValidateReferences(direction, references); err != nil {
-		return Uses{}, err
-	}
-	return Read(ctx, c, func(both Views) (Uses, error) {
-		source := both[direction.Source()]
-		found, err := source.LookUp(ctx, ClaimsOf(from, references))
-		if err == nil {
-			err = errors.Join(CheckClean(found), source.MarkFinal(ctx, found))
-		}
-		if err == nil && direction == protocol.Deposits {
-			err = both[protocol.Brindle].addInstant(ctx, found)
-		}
-		if err == nil {
-			err = c.AddUntied(ctx, source, found, nil)
-		}
-		if err == nil && !AreFinal(found) {
-			err = source.Behind
-		}
-		return Uses{UsesOf(found), both.AsOf()}, err
-	})
-}
-
 // ValidateReferences refuses references that could name no payment.
 func ValidateReferences(direction protocol.Direction, references []Reference) error {
 	for _, reference := range references {

@@ -117,7 +117,7 @@ func (s *connections) connect(chainID uint64, settings NodeConfig) *Ledger {
 func (l *Ledger) with(route protocol.Route, side protocol.Side, cacheDir string) *Ledger {
 	return &Ledger{
 		Bridge: bridge.Bridge{RPC: l.Nodes, End: route.End(side)}, Route: route.Name, Title: route.Deployment.Name(side), Side: side,
-		Nodes: l.Nodes, Watched: l.Watched, MaxFeeGwei: l.MaxFeeGwei, MaxHeadAge: l.MaxHeadAge, CacheDir: cacheDir, isFurther: !route.IsFirst,
+		Nodes: l.Nodes, Watched: l.Watched, MaxFeeGwei: l.MaxFeeGwei, MaxHeadAge: l.MaxHeadAge, CacheDir: cacheDir, IsFurther: !route.IsFirst,
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// Release 0.4.0 paid any text on any route, and those stay paid. So a text that does not begin with its route's name is also looked for on
+// Release 0.4.0 paid any text on any route, and those stay paid. So a text that begins with no route's name is also looked for on
 // the others. Deposits' references are all on the home ledger. A burn's are on another destination, on which no payment may depend.
 
 // untiedPatience is how long another route's destination has to answer.
@@ -29,7 +29,7 @@ func (c *Reader) AddUntied(ctx context.Context, source *View, claims []Claim, ac
 	places := map[common.Hash][]int{}
 	var texts []Claim
 	for i, one := range claims {
-		if _, isTied := transfer.CutRoute(c.Route.Name, one.Text); one.IsText() && !isTied && one.State != Paid && one.State != "" {
+		if one.IsText() && !transfer.IsTied(c.Network, one.Text) && one.State != Paid && one.State != "" {
 			texts, places[one.Hash] = append(texts, Claim{OwnRef: one.OwnRef, Use: Use{Reference: one.Reference}}), append(places[one.Hash], i)
 		}
 	}

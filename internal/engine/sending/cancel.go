@@ -33,7 +33,7 @@ func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol
 	if err != nil {
 		return reading.Uses{}, err
 	}
-	if err := cmp.Or(c.AddUntied(ctx, both[direction.Source()], found, nil), c.checkUnpaidAreOwn(reading.UsesOf(found))); err != nil {
+	if err := cmp.Or(c.AddUntied(ctx, both[direction.Source()], found, nil), c.checkUnpaidAreOwn(found)); err != nil {
 		return reading.Uses{}, fmt.Errorf("%w: the route %s can no longer pay the references, but %w", reading.ErrUnconfirmed, c.Route.Name, err)
 	}
 	if direction != protocol.Deposits || !slices.ContainsFunc(found, reading.Claim.IsCancelledText) {

@@ -62,12 +62,6 @@ type LinkedBatch struct {
 	Delivered func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error)
 }
 
-// FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
-// Whichever of them are left out later, the others still fit one transaction.
-func FitLinked(orders []LinkedOrder, instant bool) int {
-	return fitWithGaps(orders, instant, maxBatchGas)
-}
-
 // fitWithGaps allows for the worst case, in which every other number is left out.
 func fitWithGaps(orders []LinkedOrder, instant bool, mostGas uint64) int {
 	orders = orders[:fitLinked(orders, instant, mostGas)]
@@ -101,7 +95,7 @@ func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
 	return len(orders)
 }
 
-// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all, if FitLinked allowed them
+// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all, if Checked.Fit allowed them
 // for a transaction as large.
 func fitting(limits protocol.LaneLimits, orders []LinkedOrder, mostGas uint64) []LinkedOrder {
 	for ; ; orders = orders[:len(orders)/2] {

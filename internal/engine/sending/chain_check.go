@@ -30,7 +30,8 @@ type Checked struct {
 	mostGas uint64
 }
 
-// Fit is FitLinked for this ledger, whose transactions may be smaller.
+// Fit returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
+// Whichever of them are left out later, the others still fit one transaction.
 func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
 	return fitWithGaps(orders, instant, c.mostGas)
 }

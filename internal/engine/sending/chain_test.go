@@ -408,7 +408,7 @@ func TestABatchLeavesOutOnlyItsBadOrdersHoweverMany(t *testing.T) {
 				for i, o := range numbered(side.Outbound(), "gaps", 0, 1_000) {
 					batch.Orders = append(batch.Orders, LinkedOrder{To: []common.Address{o.To, {}}[i%2], Amount: enginetest.Dollar, Ref: o.Ref()})
 				}
-				batch.Orders = batch.Orders[:FitLinked(batch.Orders, false)]
+				batch.Orders = batch.Orders[:fitWithGaps(batch.Orders, false, maxBatchGas)]
 				c.batches = append(c.batches, batch)
 				chain, _ := c.start()
 				c.blocks(16)

@@ -5,17 +5,12 @@
 package sending
 
 import (
-	"context"
-	"fmt"
 	"sync"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
 // Client sends on one route, and follows what it has sent. It holds no state that has to survive a restart, and is safe for concurrent use.
@@ -23,7 +18,7 @@ type Client struct {
 	*following.Follower
 	allowances *[len(protocol.Sides)]perAccount[*allowance]
 	shared     *sharedState
-	named      string // the route's name, unless the caller has given none
+	isNamed    bool // The caller has named the route.
 	skips      Skip
 }
 
@@ -68,9 +63,7 @@ func (s *sharedState) clientOf(reader *reading.Reader, isNamed bool) *Client {
 		Follower: following.New(reader), allowances: new([len(protocol.Sides)]perAccount[*allowance]), shared: s,
 	})
 	c := *kept.(*Client)
-	if isNamed {
-		c.named = reader.Route.Name
-	}
+	c.isNamed = isNamed
 	return &c
 }
 
@@ -79,31 +72,4 @@ func (c *Client) Skipping(skips Skip) *Client {
 	lenient := *c
 	lenient.skips |= skips
 	return &lenient
-}
-
-// CheckRoute refuses a reference that may not pay on the client's route.
-func (c *Client) CheckRoute(reference reading.Reference) error {
-	return transfer.CheckRoute(c.Network, c.named, reference.Text, reference.Numbered)
-}
-
-// LookUp says which of a sender's references are used in a direction. It refuses one that is another route's and has paid nothing,
-// and a text that is neither clean nor used, because either may be paid.
-func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...reading.Reference) (reading.Uses, error) {
-	found, err := c.Reader.LookUp(ctx, direction, from, references...)
-	if err != nil {
-		return found, err
-	} else if err := c.checkUnpaidAreOwn(found.Uses); err != nil {
-		return reading.Uses{}, reading.Refuse("%w", err)
-	}
-	return found, nil
-}
-
-// checkUnpaidAreOwn keeps another route's reference from passing for one that has not been paid.
-func (c *Client) checkUnpaidAreOwn(uses []reading.Use) error {
-	for _, use := range uses {
-		if err := c.CheckRoute(use.Reference); err != nil && use.State != reading.Paid && !c.skips.has(SkipRoute) {
-			return fmt.Errorf("%w. On the route %s it is %s", err, c.Route.Name, use.State)
-		}
-	}
-	return nil
 }

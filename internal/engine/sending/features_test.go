@@ -301,7 +301,6 @@ func TestOlderEndsRefuseEachNewKindOfOrderByName(t *testing.T) {
 			bridge.FastDeposits: fast(Deposit(bob, dollar, "r")), bridge.PayrollRows: row(Burn(bob, dollar, "r")), bridge.OrderFees: withFee(Burn(bob, dollar, "r")),
 			bridge.OnwardTransfers: onward("cedar", Burn(bob, dollar, "r")),
 		} {
-			order.ThisRouteOnly = true
 			for way, send := range w.ways() {
 				if isSigned := strings.HasPrefix(way, "sponsored"); isSigned && order.IsRow || !isSigned && order.Fee != 0 {
 					continue

@@ -46,7 +46,7 @@ func (w *live) payLinked(count int, instant bool) {
 	for i, order := range numbered(protocol.Payouts, "linked", 0, uint64(count)) {
 		batch.Orders = append(batch.Orders, LinkedOrder{To: crypto.CreateAddress(enginetest.Creditor, uint64(i)), Amount: enginetest.Dollar, Ref: order.Ref()})
 	}
-	batch.Orders = batch.Orders[:FitLinked(batch.Orders, instant)]
+	batch.Orders = batch.Orders[:fitWithGaps(batch.Orders, instant, maxBatchGas)]
 	ctx, settle := context.WithCancel(w.ctx)
 	defer settle()
 	chain, unpaid := w.NewChain(enginetest.Alice, protocol.Brindle, reading.LinkHash{}), count

@@ -83,8 +83,10 @@ func (c *Client) judge(ctx context.Context, source, destination *reading.View, d
 		d.addInstant(ctx, found.Destination)
 	}
 	verdicts, err := found.verdicts(c, d)
-	if err != nil {
+	if err != nil && d.isWhole {
 		return found, nil, found.dated(err)
+	} else if err != nil {
+		return found, nil, err
 	} else if d.isWhole && refusalOf(d.orders, verdicts) != nil {
 		return found, verdicts, nil
 	}

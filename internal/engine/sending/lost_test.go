@@ -54,7 +54,7 @@ func TestAnOrderLikeALostTransferIsRefusedUnlessItIsNew(t *testing.T) {
 				t.Errorf("in %s, %s gives %v", direction, name, err)
 			}
 			quote := must.Get(c.QuoteOrder(t.Context(), tried.from, order))
-			if !tried.isSigned && (quote.Fits == tried.isRefused || err != nil && !strings.HasSuffix(err.Error(), ": "+quote.Refusal)) {
+			if !tried.isSigned && (quote.Fits == tried.isRefused || err != nil && !strings.Contains(err.Error(), ": "+quote.Refusal+" (as of ")) {
 				t.Errorf("in %s, %s has the quote %+v", direction, name, quote)
 			}
 			if order.Reference = ""; !must.Get(c.QuoteOrder(t.Context(), tried.from, order)).Fits {

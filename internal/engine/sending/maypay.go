@@ -12,13 +12,13 @@ import (
 // MayPay reports whether the ledger has paid a signed order itself, or still could, given the time of a block that is final there.
 // An order whose reference was used before the nodes' oldest logs or transactions counts as unpaid, as it does for MadeBy.
 func (c *Client) MayPay(ctx context.Context, a Authorization, finalTime uint64) (bool, error) {
-	found, err := c.Reader.LookUp(ctx, a.Direction, a.From, ReferenceOf(a.Order))
+	use, err := c.LookUpOrder(ctx, a.From, a.Order)
 	if errors.Is(err, reading.ErrRefused) || errors.Is(err, ethrpc.ErrNoLog) || ethrpc.IsPruned(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	use, hasTime := found.Uses[0], a.ValidBefore > finalTime
+	hasTime := a.ValidBefore > finalTime
 	if use.State == reading.Unused {
 		return hasTime, nil
 	} else if hasTime && !use.Final {

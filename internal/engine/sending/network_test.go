@@ -76,7 +76,7 @@ func goRoutes(t *testing.T, test func(*routes)) {
 		}
 		listed := reading.NodeConfig{URLs: []string{"in memory"}, MaxHeadAge: reading.Duration{Duration: enginetest.AnyAge}}
 		config := reading.Config{Deployment: r.base.Deployment, Network: evmtest.NetworkOf(all...), Ashgrove: listed, Brindle: listed, Routes: configfile.Routes[reading.NodeConfig]{"cedar": listed, "dune": listed}}
-		r.Client = must.Get(Over(reading.OpenWith(config, func(chainID uint64, _ ...string) *ethrpc.Quorum { return ethrpc.NewQuorum(r.nodes[chainID]) })))
+		r.Client = must.Get(Over(reading.OpenWith(must.Get(config.On("base")), func(chainID uint64, _ ...string) *ethrpc.Quorum { return ethrpc.NewQuorum(r.nodes[chainID]) })))
 		defer r.Close()
 		test(r)
 	})
@@ -108,52 +108,6 @@ func (r *routes) expectBalance(route *evmtest.Route, side protocol.Side, holder 
 	}
 }
 
-func TestATextPaysOnOneRoute(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		cedar := must.Get(r.On("cedar"))
-		for _, order := range []Order{Deposit(bob, 5*dollar, "rent"), Burn(bob, 5*dollar, "rent")} {
-			must.Get(r.send(order))
-			_, single := cedar.Send(r.ctx, alice, order)
-			_, batch := cedar.SendBatch(r.ctx, alice, []Order{order})
-			_, signed := cedar.Authorize(r.ctx, alice, order, time.Hour)
-			for _, err := range []error{single, batch, signed} {
-				r.expectRefusal(err, "on the route base")
-			}
-			review := must.Get(cedar.Review(r.ctx, alice.Address(), []Order{order}))
-			uses := must.Get(cedar.LookUp(r.ctx, order.Direction, alice.Address(), ReferenceOf(order)))
-			checked := must.Get(cedar.NewChain(alice, order.Direction.Source(), reading.LinkHash{}).Check(r.ctx, []Order{order}, CheckOptions{}))
-			for _, use := range []*reading.Use{review.Verdicts[0].Use, &uses.Uses[0], checked.Verdicts[0].Use} {
-				if use == nil || use.Payment.Route != "base" || cedar.Pays(use.Payment, order) {
-					r.Errorf("cedar shows %+v", use)
-				}
-			}
-
-			order.Reference = "moved"
-			must.Get(r.Cancel(r.ctx, alice, order.Direction, ReferenceOf(order)))
-			must.Get(cedar.Send(r.ctx, alice, order))
-			_, err := r.send(order)
-			if r.expectRefusal(err, "on the route cedar"); must.Get(r.Cancel(r.ctx, alice, order.Direction, ReferenceOf(order))).Uses[0].State != reading.Paid {
-				r.Error("a text that cedar has paid passes for cancelled")
-			}
-		}
-	})
-}
-
-func TestATextThatIsSignedForOneRouteIsNotPaidOnAnotherToo(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		for _, order := range []Order{Deposit(bob, 5*dollar, "rent"), Burn(bob, 5*dollar, "rent")} {
-			signed := r.sign(order)
-			must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
-			_, err := r.Submit(r.ctx, sponsor, signed)
-			r.expectRefusal(err, "on the route cedar")
-			order.Reference = "other"
-			results := r.SubmitBatch(r.ctx, sponsor, []Authorization{signed, r.sign(order)})
-			r.expectRefusal(results[0].Err, "on the route cedar")
-			must.NoError(t, results[1].Err)
-		}
-	})
-}
-
 func TestAnOrderThatIsSubmittedOnAnotherRouteIsToldItsOwn(t *testing.T) {
 	goRoutes(t, func(r *routes) {
 		cedar, signed := must.Get(r.On("cedar")), r.sign(Deposit(bob, 5*dollar, "rent"))
@@ -163,61 +117,12 @@ func TestAnOrderThatIsSubmittedOnAnotherRouteIsToldItsOwn(t *testing.T) {
 	})
 }
 
-func TestARowThatAnotherPayerHasPaidOnAnotherRouteIsRefused(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		for _, order := range []Order{Deposit(bob, 5*dollar, "wage"), Burn(bob, 5*dollar, "wage")} {
-			order.IsRow = true
-			must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
-			if verdict := must.Get(r.Review(r.ctx, sponsor.Address(), []Order{order})).Verdicts[0]; !strings.Contains(fmt.Sprint(verdict.Err), "this row on the route cedar") {
-				r.Errorf("a review gave %+v", verdict)
-			}
-			_, err := r.Send(r.ctx, sponsor, order)
-			r.expectRefusal(err, "this row on the route cedar")
-		}
-	})
-}
-
-func TestADeadDestinationStopsNoDepositOnAnotherRoute(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		r.nodes[3].isDead.Store(true)
-		began, requests := time.Now(), r.nodes[4].requests
-		must.Get(r.send(Deposit(bob, dollar, "rent")))
-		must.Get(r.send(NumberedBurn(bob, dollar, "series", 1)))
-		if took := time.Since(began); took > 5*time.Second || r.nodes[4].requests != requests {
-			r.Errorf("it took %s, and asked a third route's destination %d times", took, r.nodes[4].requests-requests)
-		}
-		burn := Burn(bob, dollar, "rent")
-		if _, err := r.send(burn); !errors.Is(err, reading.ErrCannotTell) || !strings.Contains(err.Error(), "the route cedar") {
-			r.Errorf("a burn's text gave %v", err)
-		}
-		burn.ThisRouteOnly = true
-		must.Get(r.send(burn))
-	})
-}
-
-func TestADepositThatIsNotYetInABlockIsNotPaidAgainOnAnotherRoute(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		order, cedar := Deposit(bob, 5*dollar, "rent"), must.Get(r.On("cedar"))
-		first, giveUp := context.WithCancel(r.ctx)
-		isSent, hasEnded := make(chan struct{}), make(chan struct{})
-		r.nodes[1].onSend, r.nodes[1].minedAt = sync.OnceFunc(func() { close(isSent) }), time.Now().Add(5*time.Second)
-		go func() { _, _ = r.Send(first, alice, order); close(hasEnded) }()
-		<-isSent
-		_, err := cedar.Send(r.ctx, alice, order)
-		r.expectRefusal(err, "another call is sending")
-		giveUp()
-		<-hasEnded
-		_, err = cedar.Send(r.ctx, alice, order)
-		r.expectRefusal(err, "on the route base")
-	})
-}
-
 func TestOneKeySendsOnSeveralRoutesAtOnce(t *testing.T) {
 	goRoutes(t, func(r *routes) {
 		var sends sync.WaitGroup
 		for i := range 12 {
 			sends.Go(func() {
-				if _, err := must.Get(r.On(r.Network[i%3].Name)).Send(r.ctx, alice, NumberedDeposit(bob, 5*dollar, "series", uint64(i))); err != nil {
+				if _, err := must.Get(r.On(r.Network[i%3].Name)).Send(r.ctx, alice, NumberedDeposit(bob, 5*dollar, transfer.DefaultSeries, uint64(i))); err != nil {
 					r.Error(err)
 				}
 			})
@@ -259,7 +164,7 @@ func TestARetiredRouteTakesOnlyBurns(t *testing.T) {
 		if quote := must.Get(r.Quote(r.ctx, protocol.Deposits, dollar)); !quote.Closed || quote.Fits || checked.Verdicts[0].Obstacle != Retired {
 			r.Errorf("the quote is %+v, and the verdict %+v", quote, checked.Verdicts[0])
 		}
-		_, err := must.Get(r.On("cedar")).Send(r.ctx, alice, onward("base", Burn(bob, 5*dollar, "on")))
+		_, err := must.Get(r.On("cedar")).Send(r.ctx, alice, onward("base", Burn(bob, 5*dollar, "cedar:on")))
 		r.expectRefusal(err, "the route base takes no more deposits")
 		must.Get(r.send(Burn(bob, dollar, "out")))
 	})

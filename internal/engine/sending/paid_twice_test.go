@@ -29,35 +29,17 @@ func (r *routes) overpaid(recipient common.Address, due protocol.Amount) error {
 	return nil
 }
 
-func TestASignedOrderPaysNoTextThatAnotherRouteHasPaid(t *testing.T) {
-	goRoutes(t, func(r *routes) {
-		order := Deposit(bob, 5*dollar, "rent")
-		signed := r.sign(order)
-		must.Get(must.Get(r.On("cedar")).Send(r.ctx, alice, order))
-		signed.ThisRouteOnly = true // A stranger's program asks no other route.
-		_, _ = r.Submit(r.ctx, sponsor, signed)
-		knownbug.Expect(r.T, "two-routes-1b", "paid twice", r.overpaid(bob, order.Amount))
-	})
-}
-
 // In these two tests, the fill of a deposit that no block has is what a reorg leaves of a filled deposit.
 
 func TestADroppedDepositThatWasFilledIsNotPaidAgainInAnotherLot(t *testing.T) {
-	order := fast(Deposit(bob, 100*dollar, "rent"))
-	for name, retry := range map[string]func(*routes){
-		"in a batch": func(r *routes) {
-			_, _ = r.SendBatch(r.ctx, alice, []Order{order, fast(Deposit(collector, 100*dollar, "wage"))})
-		},
-		"on another route": func(r *routes) { _, _ = must.Get(r.On("cedar")).Send(r.ctx, alice, order) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			goRoutes(t, func(r *routes) {
-				r.fill(order)
-				retry(r)
-				knownbug.Expect(r.T, "refill-speed-3", "paid twice", r.overpaid(bob, order.Amount))
-			})
-		})
-	}
+	goRoutes(t, func(r *routes) {
+		order := fast(Deposit(bob, 100*dollar, "rent"))
+		r.fill(order)
+		_, _ = must.Get(r.On("cedar")).Send(r.ctx, alice, order)
+		must.NoError(t, r.overpaid(bob, order.Amount))
+		_, _ = r.SendBatch(r.ctx, alice, []Order{order, fast(Deposit(collector, 100*dollar, "wage"))})
+		knownbug.Expect(r.T, "refill-speed-3", "paid twice", r.overpaid(bob, order.Amount))
+	})
 }
 
 func TestAReferenceThatAFillerHasPaidIsNotCalledCancelled(t *testing.T) {

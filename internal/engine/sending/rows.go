@@ -12,7 +12,6 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
 // MaxRows is the most rows of a payroll in one batch.
@@ -46,7 +45,7 @@ func (c *Client) Has(ctx context.Context, direction protocol.Direction, feature 
 }
 
 // rowPayers returns the payer of each order that is a row, given a claim on each text. It is nil if none is, or if the end has no rows.
-// A row that release 0.4.0 paid on a further route is there under its plain text.
+// A row is the same with and without its route's name.
 func rowPayers(ctx context.Context, at *reading.View, orders []Order, texts []reading.Claim) ([]RowPayer, error) {
 	if !slices.ContainsFunc(orders, func(o Order) bool { return o.IsRow }) {
 		return nil, nil
@@ -59,8 +58,8 @@ func rowPayers(ctx context.Context, at *reading.View, orders []Order, texts []re
 	var places []int
 	for i, order := range orders {
 		hashes[i] = texts[i].Hash
-		if plain, isTied := transfer.CutRoute(at.Route, order.Reference); isTied {
-			asked, hashes, places = append(asked, order), append(hashes, reading.Text(plain).Ref()), append(places, i)
+		if twin := at.RouteTwin(order.Reference); twin != "" {
+			asked, hashes, places = append(asked, order), append(hashes, reading.Text(twin).Ref()), append(places, i)
 		}
 	}
 	payers, err := readRows(ctx, at, features.Parts.Rows, asked, func(i int) common.Hash { return hashes[i] })

@@ -114,7 +114,7 @@ func (c *Client) of(p *payment) *Client {
 
 func (c *Client) ofSigned() *Client {
 	judge := c.Skipping(skipFills | skipLastLedger | skipLost)
-	judge.named = c.Route.Name
+	judge.isNamed = true
 	return judge
 }
 
@@ -259,7 +259,7 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, our
 	if err == nil { // A cancelled text must not pass for one that was never paid.
 		err = c.AddUntied(ctx, at, used, nil)
 	}
-	if misplaced := c.of(p).checkUnpaidAreOwn(reading.UsesOf(used)); err == nil && misplaced != nil {
+	if misplaced := c.of(p).checkUnpaidAreOwn(used); err == nil && misplaced != nil {
 		err = reading.Refuse("%w", misplaced)
 	}
 	for i, one := range used {

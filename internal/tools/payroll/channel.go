@@ -35,7 +35,9 @@ type direct struct {
 }
 
 // Direct returns the channel of a key. A run that is only planned needs none.
-func Direct(bridge *sending.Client, key client.Key) Channel { return direct{bridge, key} }
+func Direct(bridge *sending.Client, key client.Key) Channel {
+	return direct{bridge.Skipping(sending.SkipRoute), key} // Plan has checked the rows.
+}
 
 func (direct) reserve(protocol.Direction) protocol.Amount { return 0 }
 

@@ -85,12 +85,12 @@ func (*gateway) refused(*Row, string) {}
 // keyOf begins a row's idempotency keys. Every run has the same, so it meets the payment that an earlier run made, and learns of its cancellation.
 // The ledger_reference is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
 func keyOf(direction protocol.Direction, row *Row) string {
-	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", direction, row.Recipient[:], uint64(row.Amount), row.Reference)))
+	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", direction, row.Recipient[:], uint64(row.Amount), row.ledgerReference())))
 }
 
 func requestOf(direction protocol.Direction, row *Row) payments.Request {
 	order := row.order(direction)
-	request := payments.Request{Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference, Row: order.IsRow}
+	request := payments.Request{Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.ledgerReference(), Row: order.IsRow}
 	if order.Fast {
 		request.Speed = payments.Fast
 	}
@@ -104,7 +104,7 @@ func (g *gateway) offer(ctx context.Context, direction protocol.Direction, rows 
 	creating, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
 	var err error
-	for fresh := those(rows, func(row *Row) bool { return row.request == "" }); len(fresh) > 0 && err == nil; {
+	for fresh := those(rows, func(row *Row) bool { return row.request == "" && row.Result != Conflict }); len(fresh) > 0 && err == nil; {
 		fresh, err = g.create(creating, direction, fresh)
 	}
 	if err = cmp.Or(g.findCorrections(ctx, direction, rows), err); errors.Is(err, payments.ErrUnknown) {
@@ -122,8 +122,10 @@ func (g *gateway) findCorrections(ctx context.Context, direction protocol.Direct
 	return forEach(ctx, cancelled, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
-		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.Reference, Direction: direction})
-		isOpen := func(p payments.Payment) bool { return p.LedgerReference == row.Reference && !isUnpaid(p.Status) }
+		page, err := g.client.List(ctx, payments.Filter{LedgerReference: row.ledgerReference(), Direction: direction})
+		isOpen := func(p payments.Payment) bool {
+			return p.LedgerReference == row.ledgerReference() && !isUnpaid(p.Status)
+		}
 		if i := slices.IndexFunc(page.Payments, isOpen); i >= 0 {
 			row.request, row.Detail = page.Payments[i].ID, "a later request is on its way: "+page.Payments[i].ID
 		} else if err == nil {
@@ -147,6 +149,9 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 	results, err := g.client.CreateMany(ctx, requests)
 	for i, result := range results {
 		switch row, payment := rows[i], result.Payment; {
+		case result.Error != nil && row.needsTying(result.Error):
+			row.isTied, g.attempts[row], g.hasOtherSpeed[row] = true, 0, false
+			again = append(again, row)
 		case payment != nil && g.failedBefore(row, payment), result.Error != nil && result.Error.Repeat:
 			g.attempts[row], g.hasOtherSpeed[row] = g.attempts[row]+1, false
 			again = append(again, row)
@@ -186,6 +191,9 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 			return err
 		case isForgotten && refusal.Status == http.StatusGone && strings.Contains(refusal.Message, string(payments.Cancelled)):
 			g.note(row, &payments.Payment{ID: row.request, Progress: payments.Progress{Status: payments.Cancelled}})
+		case !isForgotten && payment.Route != g.account.Route && !isUnpaid(payment.Status):
+			row.Result, row.isFinal, row.request = Conflict, true, ""
+			row.Detail = fmt.Sprintf("its reference belongs to the gateway's %s, of %s to %s on the route %s; restore or delete the row", payment.ID, payment.Amount, payment.Recipient, payment.Route)
 		case isForgotten, strings.HasPrefix(payment.IdempotencyKey, keyOf(direction, row)), g.failedBefore(row, &payment),
 			isUnpaid(payment.Status) && !row.pays(payment.Recipient, payment.Amount):
 			row.request, g.wasOpen[row] = "", false

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
@@ -151,14 +152,16 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 	var unclean []int
 	for i, row := range rows {
 		order := row.order(payer.Direction)
-		// Routes are compared only in the run's own direction, so that a dead destination holds up no other's deposits.
-		order.ThisRouteOnly = payer.Direction != r.Payer.Direction
 		orders[i] = order
 		for _, order.Reference = range row.otherSpellings() {
 			orders, unclean = append(orders, order), append(unclean, i)
 		}
 	}
-	review, err := r.Bridge.Review(ctx, payer.Address, orders)
+	bridge := r.Bridge
+	if payer.Direction != r.Payer.Direction { // No other route's destination may delay a payroll of deposits.
+		bridge = bridge.Skipping(sending.SkipUntied)
+	}
+	review, err := bridge.Review(ctx, payer.Address, orders)
 	if err != nil {
 		return nil, review.AsOf, err
 	}
@@ -192,7 +195,7 @@ func (r *Run) outcomeOf(row *Row, payer Payer, review client.Review, order int) 
 	paid := use.Payment
 	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, block: paid.Block, isFinal: use.Final, isInstant: paid.Instant}
 	switch {
-	case paid.Route != "" || paid.LastChain != 0 || !row.pays(paid.To, paid.Amount-protocol.Offer{FeeBps: paid.FillFeeBps}.Fee(paid.Amount)):
+	case !paid.Pays(reading.Due{To: row.Recipient, Amount: row.Amount, IsNet: true}):
 		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
 	case !use.Final:
 	case paid.Instant:

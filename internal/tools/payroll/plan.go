@@ -79,6 +79,7 @@ func Lock(path string) (unlock func(), _ error) {
 // Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
 func Plan(ctx context.Context, options Options) (*Run, error) {
 	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
+	r.Bridge = r.Bridge.Skipping(sending.SkipRoute) // checkRoutes takes its place.
 	if err := r.readFeatures(ctx); err != nil {
 		return nil, err
 	}
@@ -124,6 +125,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	problems = append(problems, r.checkRoutes(past)...)
 	for _, row := range r.Rows {
 		if row.Result == Conflict || row.Result == Failed {
 			problems = append(problems, Problem{row.Number, row.Detail})

@@ -76,6 +76,7 @@ type Row struct {
 	large          *pair   // its amount and the next cell, if on some bridge they could be one amount
 	request        string  // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool    // a transaction, or a request that got no answer, may carry it
+	isTied         bool    // a gateway has no request of it, and takes one only with the route's name before its reference
 	isPaidOpposite bool    // the payer has made this very payment in the other direction
 
 	lot             *lot // in which it may have been filled

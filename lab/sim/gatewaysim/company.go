@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/protocol"
 )
 
 // company is what the gateway's users want, and have been told.
@@ -56,11 +55,6 @@ func (k *key) decision() payments.Action {
 		return payments.Deny
 	}
 	return payments.Allow
-}
-
-// asksEveryRoute reports a payout of the treasury with a text. It waits for any other destination that is down, since that may have paid it.
-func (k *key) asksEveryRoute() bool {
-	return k.route().sharesHome && k.request.Direction == protocol.Payouts && k.request.LedgerReference != ""
 }
 
 // mayBeStopped is false for an order that could not end unpaid within the run.

@@ -267,7 +267,7 @@ func (w *world) alarmed(asked question, refused *payments.Error) {
 // settle demands that every payment on some routes ends, unless the gateway has refused it.
 func (w *world) settle(routes ...*route) {
 	isOpen := func(k *key) bool {
-		if !slices.Contains(routes, k.route()) || k.asksEveryRoute() && len(routes) < len(w.routes) {
+		if !slices.Contains(routes, k.route()) {
 			return false
 		}
 		isRefused := k.refused != nil && (k.id == "" || k.acknowledged != w.losses)

@@ -144,12 +144,20 @@ func (r *route) wantTwins() {
 // wantReferenceTwice gives a payment a ledger reference, and may ask for it again under another key.
 func (r *route) wantReferenceTwice() {
 	p, request := r.drawPayment()
-	p.isOnce, request.Speed, request.LedgerReference = true, "", strings.TrimPrefix(fmt.Sprint(r.wisher.name, "/invoice ", len(r.keys)), "/")
+	p.isOnce, request.Speed, request.LedgerReference = true, "", r.text(strings.TrimPrefix(fmt.Sprint(r.wisher.name, "/invoice ", len(r.keys)), "/"))
 	request.Row, request.InstantOnly = request.Onward == "" && r.chance(0.4), false
 	for range r.between(1, 2) {
 		k := r.drawFate(r.newKey(p, request))
 		time.AfterFunc(r.seconds(0, pick(r.world, 0.1, 30)), func() { r.pursue(k) })
 	}
+}
+
+// text returns a reference that belongs to the route.
+func (r *route) text(plain string) string {
+	if r.IsFirst {
+		return plain
+	}
+	return transfer.TextOn(r.Name, plain)
 }
 
 func (r *route) wantBatch() {
@@ -210,7 +218,7 @@ func (r *route) drawOrder(customer int, direction protocol.Direction, isInWindow
 	case r.chance(0.5):
 		order.Numbered = transfer.Numbered{Series: transfer.DefaultSeries, Number: uint64(len(r.keys) + 1)}
 	default:
-		order.Reference = fmt.Sprint("order ", len(r.keys))
+		order.Reference = r.text(fmt.Sprint("order ", len(r.keys)))
 	}
 	return p, order
 }

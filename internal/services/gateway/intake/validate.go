@@ -167,6 +167,9 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 	if err := transfer.CheckReference(r.LedgerReference); err != nil {
 		return invalid("ledger_reference", "%v", err)
 	}
+	if err := transfer.CheckRoute(s.Network, route.Name, r.LedgerReference, transfer.Numbered{}); err != nil && r.LedgerReference != "" {
+		return invalid("ledger_reference", "%v", err)
+	}
 	if r.Onward == route.Name {
 		return invalid("onward", "the payment's route is %s too; route names the ledger that it leaves, and onward the one that it reaches", route.Name)
 	}
@@ -187,17 +190,20 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 	case caller.accountLimits.MaxAmount != nil && r.Amount > *caller.accountLimits.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the account may pay at most %s at once", caller.accountLimits.MaxAmount)
 	}
-	return caller.checkOwn(r.LedgerReference)
+	return caller.checkOwn(route.Name, r.LedgerReference)
 }
 
 // checkOwn refuses a ledger reference that is not the caller's account's. The company has all that begin with no partner's name.
 //
 // SECURITY: the ledger pays each of the treasury's references once, so an account could use up, or probe, another's.
-func (c *Caller) checkOwn(reference string) *refusal {
+func (c *Caller) checkOwn(route, reference string) *refusal {
+	if plain, isTied := transfer.CutRoute(route, reference); isTied && plain != "" {
+		return c.checkOwn(route, plain)
+	}
 	switch name, _, hasName := strings.Cut(reference, "/"); {
 	case reference == "", hasName && store.AccountNamed(name) == c.Account && name != "":
 	case c.Account != "":
-		return invalid("ledger_reference", "all accounts pay from one treasury, so it must begin with %q", c.Account+"/")
+		return invalid("ledger_reference", "all accounts pay from one treasury, so it must begin with %q, after any route's name", c.Account+"/")
 	case hasName && c.all.account(name) != nil:
 		return invalid("ledger_reference", "it begins with %q, so only that account may pay it", name+"/")
 	}
@@ -215,6 +221,9 @@ func (r *Route) checkSigner(request payments.Request) *refusal {
 
 func (s *Server) admitOrder(route *Route, order client.Authorization, now time.Time) *refusal {
 	if err := transfer.CheckReference(order.Reference); err != nil {
+		return invalid("order.reference", "%v", err)
+	}
+	if err := transfer.CheckRoute(s.Network, route.Name, order.Reference, order.Numbered); err != nil {
 		return invalid("order.reference", "%v", err)
 	}
 	if err := s.checkRecipient(order.To); err != nil {

@@ -186,10 +186,10 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 				if err != nil {
 					return err
 				}
-				found, err := c.Client.LookUp(ctx, p.Direction, order.From, client.ReferenceOf(order.Order))
+				use, err := c.Client.LookUpOrder(ctx, order.From, order.Order)
 				finding := store.NotFound
 				if err == nil {
-					finding, err = c.findingOf(ctx, p, found.Uses[0].Payment)
+					finding, err = c.findingOf(ctx, p, use.Payment)
 				}
 				noting.Lock()
 				defer noting.Unlock()

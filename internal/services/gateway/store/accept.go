@@ -16,7 +16,7 @@ import (
 // Accept takes no lock. It decides on a snapshot, and its commit fails if another commit has since changed what it relied on:
 //
 //   - A key has one row of spares, for both of its spellings and all routes.
-//   - A claim has one hold while its payment is an arrival, and after that the payment has a Seq above the snapshot's. A ledger reference is a claim on every route.
+//   - A claim has one hold while its payment is an arrival, and after that the payment has a Seq above the snapshot's.
 //   - A limit is checked again by the statement that adds to its sum.
 //   - A route that goes stale changes the fence of every receipt.
 //
@@ -158,7 +158,7 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 func (t *session) save(d *decision) {
 	t.saveSpares(d.spares)
 	t.saveRefusals(d.refusalRows)
-	t.saveHolds(d)
+	t.takeHolds(d.holds)
 	t.saveSpending(d.day, d.allowances)
 	t.saveArrival(&d.arrival)
 	t.sign()
@@ -170,7 +170,7 @@ func (t *session) decide(c *candidate, d *decision) error {
 	if c.isAnswered = !d.waiting[c.ID] && !d.waiting[c.twin]; c.isAnswered && t.answerRepeat(c, d) {
 		return nil
 	}
-	if c.heldOn = d.others.holding(c); !c.isAnswered || c.heldOn != nil || slices.ContainsFunc(contested, func(one int64) bool { return d.isHeld[one] }) {
+	if c.heldOn = d.untied.holding(c); !c.isAnswered || c.heldOn != nil || slices.ContainsFunc(contested, func(one int64) bool { return d.isHeld[one] }) {
 		c.isAnswered, d.waiting[c.ID] = false, true
 		return nil
 	}
@@ -187,7 +187,7 @@ func (t *session) decide(c *candidate, d *decision) error {
 	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 		c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 	}
-	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, c.claim, d.claimants), d.others.check(c), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
+	c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, c.claim, d.claimants), d.untied.check(c), d.notes.checkOrder(c), d.texts.check(c), d.orphans.check(t.store.route, c, d.made))
 	if c.answer.Err == nil && !c.isRecalled {
 		c.answer.Err = t.spend(c.Submission, d.day, d.allowances)
 	}

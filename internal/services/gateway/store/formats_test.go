@@ -68,7 +68,7 @@ func TestFormatsKeepEveryField(t *testing.T) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
 		p.entry, p.Request.Route = entry{lag: 7, stamp: 9}, "" // Each route has its own tables.
 		order := p.Request.Order
-		order.NewSince, order.ThisRouteOnly, order.IsRow = time.Time{}, false, false // No request has them.
+		order.NewSince, order.IsRow = time.Time{}, false // No request has them.
 	})
 	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number, b.WasLost = 0, false })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})

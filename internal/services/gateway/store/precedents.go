@@ -15,7 +15,7 @@ type precedents struct {
 	refusals   refusals
 	claimants  claimants
 	isHeld     map[int64]bool // the claims of arrivals
-	others     otherRoutes
+	untied     untied
 	allowances allowances
 	day        int64 // of the allowances
 	// ofFirstRoute has the keys that route 0 has yet to give their spares.
@@ -87,7 +87,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 		earlier.byID[p.ID] = newcomer{Payment: p}
 	}
 	var err error
-	if earlier.others, err = t.otherRoutes(candidates); err != nil {
+	if earlier.untied, err = t.untied(candidates); err != nil {
 		return nil, err
 	}
 	return earlier, errors.Join(t.addNewcomers(earlier, candidates), t.addRivals(earlier, candidates, withClaims), t.addLost(earlier, candidates), t.flush())

@@ -1,33 +1,34 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// Each route has its own treasury, so no ledger keeps a ledger reference from paying on two routes. Accept does: it judges a request that
-// has one as if it had come for each other route too. That asks no ledger. Payments that have been pruned are left to the carriers.
+// Release 0.4.0 took any ledger reference on any route, and its payments are still open or paid. So a plain text meets them on the
+// other routes, and a text that begins with its route's name meets them without that. No new payment is such a one, so nothing is held.
 
-// otherRoute is what a snapshot has of some candidates' ledger references, on a route that they are not for.
-type otherRoute struct {
+// untiedOn is what a snapshot has, on one route, of the payments that some candidates' ledger references may have had under release 0.4.0.
+type untiedOn struct {
 	*session
+	standIns  map[*candidate]*candidate
 	claimants claimants
 	isHeld    map[int64]bool
 	texts     lostTexts
 }
 
-// otherRoutes are in the order of their numbers.
-type otherRoutes []*otherRoute
+type untied []*untiedOn
 
-func (p Payment) hasText() bool { return p.Request.Order == nil && p.Request.LedgerReference != "" }
-
-// otherRoutes makes no query unless a candidate has a ledger reference.
-func (t *session) otherRoutes(candidates []*candidate) (others otherRoutes, _ error) {
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !c.hasText() })
+// untied makes no query unless a candidate has a ledger reference.
+func (t *session) untied(candidates []*candidate) (all untied, _ error) {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.Request.Order != nil || c.Request.LedgerReference == "" })
 	if len(candidates) == 0 {
 		return nil, nil
 	}
@@ -36,21 +37,29 @@ func (t *session) otherRoutes(candidates []*candidate) (others otherRoutes, _ er
 		return nil, err
 	}
 	for _, route := range routes {
-		if route.store.number != t.store.number {
-			other := &otherRoute{session: route, isHeld: map[int64]bool{}}
-			if err := other.load(candidates); err != nil {
+		on := &untiedOn{session: route, standIns: map[*candidate]*candidate{}, isHeld: map[int64]bool{}}
+		for _, c := range candidates {
+			if plain, isTied := transfer.CutRoute(t.store.route.Name, c.Request.LedgerReference); isTied == (route.store.number == t.store.number) {
+				standIn := *c
+				standIn.Request.LedgerReference = plain
+				standIn.claim = route.store.claimOf(standIn.Payment)
+				on.standIns[c] = &standIn
+			}
+		}
+		if len(on.standIns) > 0 {
+			if err := on.load(); err != nil {
 				return nil, err
 			}
-			others = append(others, other)
+			all = append(all, on)
 		}
 	}
-	return others, nil
+	return all, nil
 }
 
-func (o *otherRoute) load(candidates []*candidate) (err error) {
+func (o *untiedOn) load() (err error) {
 	var claims []int64
-	for _, c := range candidates {
-		claims = append(claims, mapped(o.store.claimOf(c.Payment).contested(c.Queue), claim.short)...)
+	for _, c := range o.standIns {
+		claims = append(claims, mapped(c.claim.contested(c.Queue), claim.short)...)
 	}
 	var rivals []Payment
 	o.queueState()
@@ -62,65 +71,31 @@ func (o *otherRoute) load(candidates []*candidate) (err error) {
 		return err
 	}
 	o.claimants = o.store.byClaim(rivals)
-	o.texts, err = o.lostTexts(candidates)
+	o.texts, err = o.lostTexts(slices.Collect(maps.Values(o.standIns)))
 	return err
 }
 
-// holding returns a route on which an arrival has a candidate's ledger reference, or nil.
-func (all otherRoutes) holding(c *candidate) *Store {
+// holding returns a route on which such a payment is still an arrival, or nil.
+func (all untied) holding(c *candidate) *Store {
 	for _, o := range all {
-		if c.hasText() && o.isHeld[o.store.claimOf(c.Payment).short()] {
+		if standIn := o.standIns[c]; standIn != nil && o.isHeld[standIn.claim.short()] {
 			return o.store
 		}
 	}
 	return nil
 }
 
-// check refuses a ledger reference that a payment has on another route.
-func (all otherRoutes) check(c *candidate) error {
-	for i := 0; i < len(all) && c.hasText(); i++ {
-		o := all[i]
-		if err := o.checkClaim(c, o.store.claimOf(c.Payment), o.claimants); err != nil {
-			return err
-		}
-		if err := o.texts.check(c); err != nil {
-			return err
+// check refuses a ledger reference that such a payment has.
+func (all untied) check(c *candidate) error {
+	for _, o := range all {
+		if standIn := o.standIns[c]; standIn != nil {
+			standIn.isRecalled, standIn.was = c.isRecalled, c.was
+			if err := cmp.Or(o.checkClaim(standIn, standIn.claim, o.claimants), o.texts.check(standIn)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// saveHolds goes through the routes in the order of their numbers, so that no two commits deadlock.
-//
-// SECURITY: on the other routes it takes the holds of the ledger references and drops them at once. Of two commits with one reference,
-// the later therefore meets the hold that the earlier keeps on its own route, or else its payment.
-func (t *session) saveHolds(d *decision) {
-	var texts []Payment
-	for i := range d.newcomers {
-		if p := &d.newcomers[i].Payment; p.hasText() {
-			texts = append(texts, *p)
-		}
-	}
-	probe := func(others otherRoutes) {
-		for i := 0; i < len(others) && len(texts) > 0; i++ {
-			o := others[i]
-			claims := mapped(texts, func(p Payment) int64 { return o.store.claimOf(p).short() })
-			o.takeHolds(claims)
-			o.dropHolds(claims)
-		}
-	}
-	before, last := 0, t.store.number
-	for _, o := range d.others {
-		if last = max(last, o.store.number); o.store.number < t.store.number {
-			before++
-		}
-	}
-	probe(d.others[:before])
-	t.takeHolds(d.holds)
-	probe(d.others[before:])
-	if len(texts) > 0 { // A route that is newer than the snapshot makes it a race too.
-		t.exec("INSERT INTO gateway_holds SELECT 0, NULL FROM gateway_routes WHERE number > $1", last)
-	}
 }
 
 // Treasuries returns the treasury of each of a network's routes that any replica has served, by the route's name.

@@ -3,15 +3,12 @@ package store
 import (
 	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/protocol"
 )
 
@@ -48,47 +45,18 @@ func TestALedgerReferenceMovesToAnotherRouteOnceItsPaymentHasFailed(t *testing.T
 	})
 }
 
-func TestACommitFailsIfAnotherRouteHasTakenItsLedgerReference(t *testing.T) {
+func TestALedgerReferenceWithItsRoutesNameMeetsThePlainOneOfAnEarlierRelease(t *testing.T) {
 	onBoth(t, func(f *fixture) {
-		other := replicaOf(f.TB, f.location)
-		cedar := other.route("cedar")
-		for text, meanwhile := range map[string]func(Submission){
-			"an arrival's":       func(one Submission) { cedar.accept(one) },
-			"a queued payment's": func(one Submission) { cedar.accept(one); f.is(cedar.catchUp(f.Context()), nil) },
-			"a new route's":      func(one Submission) { other.route("dune").accept(one) },
-		} {
-			rival := invoice("rival of "+text, Deposits, text).by("other")
-			rival.Account = "other" // It then shares no row of spending.
-			if err := f.overtaken(invoice(text, Deposits, text), func() { meanwhile(rival) }); !database.IsRace(err) {
-				f.Errorf("after %s, the commit gives %v", text, err)
+		cedar := f.route("cedar").lead(time.Minute)
+		first := cedar.accept(invoice("old", Deposits, "rent"))[0].Payment
+		for n := range 2 { // It is an arrival, and then queued.
+			err := cedar.accept(invoice(fmt.Sprint("new ", n), Deposits, "cedar:rent"))[0].Err
+			if f.is(err, ErrReferenceInUse); !strings.Contains(err.Error(), first.ID) {
+				f.Errorf("the refusal is: %v", err)
 			}
 		}
-	})
-}
-
-func TestRoutesThatRaceTakeEachLedgerReferenceOnce(t *testing.T) {
-	onBoth(t, func(f *fixture) {
-		routes := []*fixture{f, replicaOf(f.TB, f.location).route("cedar"), f.route("dune")}
-		var accepted [30]atomic.Int64
-		var calls sync.WaitGroup
-		for n := range accepted {
-			for _, route := range routes {
-				calls.Go(func() {
-					one := []Submission{invoice(fmt.Sprint(n, " on ", route.number), Deposits, fmt.Sprint(n))}
-					answers, err := route.Accept(f.Context(), one)
-					for err != nil { // It is ambiguous.
-						answers, err = route.Accept(f.Context(), one)
-					}
-					if answers[0].Err == nil {
-						accepted[n].Add(1)
-					}
-				})
-			}
-		}
-		calls.Wait()
-		for n := range accepted {
-			f.equal(accepted[n].Load(), int64(1))
-		}
+		f.accept(invoice("plain", Deposits, "wage"))
+		f.is(cedar.accept(invoice("tied", Deposits, "cedar:wage"))[0].Err, nil)
 	})
 }
 

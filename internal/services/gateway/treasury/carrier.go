@@ -145,8 +145,8 @@ func (c *carrier) optionsFor(ctx context.Context, queue store.Queue, orders []cl
 	if queue == store.Burns {
 		options.Reserve = c.config.Float
 	}
-	// SECURITY: once another route's payment has been pruned, only that route's ledger knows that its treasury has paid the text.
-	if network := c.config.Client.Network; len(network) > 1 && slices.ContainsFunc(orders, func(o client.Order) bool { return o.Reference != "" }) {
+	// SECURITY: release 0.4.0 paid any text on any route. Once such a deposit has been pruned, only the ledger knows of it.
+	if network := c.config.Client.Network; len(network) > 1 && queue == store.Deposits && slices.ContainsFunc(orders, func(o client.Order) bool { return o.Reference != "" }) {
 		options.Accounts, err = c.config.Store.Treasuries(ctx, network)
 	}
 	return options, err
@@ -177,7 +177,7 @@ func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Paym
 		return
 	case slices.Contains(passing, verdict.Obstacle), use != nil && !use.Final, verdict.Payer.Block > final:
 		until = deferral(p)
-	case use != nil && c.isMadeBy(use.Payment, c.orderFor(p), queue == store.Instant):
+	case use != nil && use.Payment.Is(c.config.Client.Due(c.orderFor(p)), queue == store.Instant):
 		made := store.Batch{Queue: queue, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Payment.Amount)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
 		return
@@ -192,16 +192,6 @@ func (c *carrier) setAside(plan *dispatch.Plan, queue store.Queue, p *store.Paym
 // deferral returns when a payment that cannot go now is judged again.
 func deferral(p *store.Payment) time.Time {
 	return time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
-}
-
-// isMadeBy reports whether what a text has paid is some order, in a way that can be followed. Whether it was fast makes no difference.
-func (t *Treasury) isMadeBy(paid *client.Payment, order client.Order, isInstant bool) bool {
-	if paid == nil || paid.Instant != isInstant || paid.OtherBridge != (common.Address{}) {
-		return false
-	}
-	crossing := *paid
-	crossing.Instant = false
-	return t.config.Client.Pays(&crossing, order)
 }
 
 func (c *carrier) nextNumber(queue store.Queue, kind seriesFor) transfer.Numbered {
