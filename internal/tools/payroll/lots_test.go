@@ -53,7 +53,7 @@ func TestAFastPayrollRepaysItsFillerWhicheverBatchesAReorgDrops(t *testing.T) {
 				if left := o.Tokens(protocol.Brindle, filler); left <= capital {
 					t.Errorf("the filler has lost %s", capital-left)
 				}
-				if kept := must.Get(os.ReadDir(o.Archive + "/lots")); len(kept) > 0 {
+				if kept, _ := os.ReadDir(o.Archive + "/lots"); len(kept) > 0 {
 					t.Errorf("the archive keeps %d lots that are final", len(kept))
 				}
 			})

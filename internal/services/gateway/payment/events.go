@@ -68,6 +68,7 @@ type (
 	}
 
 	// Returned means that final blocks lack it, and that nothing which was signed for its batch can pay it.
+	// The treasury's fast payment must first have been put to package fills.
 	Returned struct{}
 
 	// Doubted means that they cannot tell what became of it.
@@ -106,6 +107,8 @@ type Decided struct {
 	Evidence string
 	// NextKey is the idempotency key of the payment that would make it good, or empty if none may.
 	NextKey string
+	// IsMadeGood means that such a payment is stored.
+	IsMadeGood bool
 }
 
 // Progress is that of a payment which had not ended when the doubt arose.

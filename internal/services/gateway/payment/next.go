@@ -140,8 +140,8 @@ func (s State) whileInBatch(event Event) (Step, error) {
 		return s.stayInBatch(now)
 
 	case Returned:
-		if s.Fill != (payments.Fill{}) { // SECURITY: another batch would pay its recipient a second time.
-			return s.announce(filledAndDropped.On(payments.Progress{Status: payments.Sending, Fill: s.Fill})), nil
+		if s.Fill.Final && !s.IsOrder { // An order stays one lot, about which the destination is asked before it is given up.
+			return s.announce(fillErased.On(payments.Progress{Status: payments.Sending})), nil
 		}
 		return s.announce(payments.Progress{Status: payments.Queued}), nil
 
@@ -154,7 +154,7 @@ func (s State) whileInBatch(event Event) (Step, error) {
 // interpret returns the progress that a look at the ledgers gives a member of a batch.
 func (s State) interpret(e Seen) payments.Progress {
 	now, isInNoBlock := e.Progress, e.Status == payments.Sending
-	if isInNoBlock { // A fill outlives its deposit, and can be looked up only through that.
+	if isInNoBlock && s.Fill.Final { // A fill outlives its deposit. Nothing follows it then, so only a final one is still shown.
 		now.Fill = s.Fill
 	} else if now.Source == s.Source { // A debt is followed without the logs of its sending.
 		now.FeePaid = cmp.Or(now.FeePaid, s.FeePaid)

@@ -44,7 +44,9 @@ func queued(isOrder bool) payment.State {
 
 func TestLives(t *testing.T) {
 	type life = []payment.Event
-	filled := payment.Seen{Progress: payments.Progress{Status: payments.Delivered, Fill: payments.Fill{Received: 1}}}
+	filled := payment.Seen{Progress: payments.Progress{Status: payments.Delivered, Fill: payments.Fill{Received: 1, Final: true}}}
+	madeGood := decided(payment.Unpaid, payments.Sending)
+	madeGood.IsMadeGood = true
 	unread := payment.Seen{Progress: payments.Progress{Status: payments.Sent, Reason: payments.Reason{Code: "route"}}}
 	erased := payment.Doubted{Why: payment.Erased, End: seen(payments.Succeeded).Progress}
 	for name, c := range map[string]struct {
@@ -52,27 +54,28 @@ func TestLives(t *testing.T) {
 		events  life
 		want    string
 	}{
-		"the common case":                        {false, life{sealed, seen(payments.Sent), seen(payments.Delivered), seen(payments.Succeeded)}, "succeeded "},
-		"a reorg":                                {false, life{sealed, seen(payments.Sent), seen(payments.Sending)}, "sending ledger_busy"},
-		"a last ledger goes down":                {false, life{sealed, seen(payments.Delivered), unread}, "delivered route"},
-		"a batch runs without it":                {false, life{sealed, payment.Returned{}, cancel}, "cancelled "},
-		"a filled one is not sent again":         {false, life{sealed, filled, seen(payments.Sending), payment.Returned{}}, "sending in_doubt"},
-		"a cancellation comes too late":          {false, life{sealed, cancel, deny, late}, "sending "},
-		"a cancelled order is not sent":          {true, life{cancel, short, payment.Unblocked{}, allow, sealed}, "queued cancelling"},
-		"a cancelled order expires":              {true, life{cancel, late}, "cancelled "},
-		"a cancelled order is paid by a rival":   {true, life{cancel, used}, "failed reference_used"},
-		"a denied order is paid by a stranger":   {true, life{deny, found, seen(payments.Succeeded)}, "succeeded "},
-		"a denial is final":                      {false, life{hold, deny, allow}, "failed screening_denied"},
-		"a decision overtakes the hold":          {false, life{allow, hold}, "queued screening_allowed"},
-		"an unclear answer is no approval":       {false, life{screened("Allow ")}, "queued screening_unavailable"},
-		"a doubt waits for an operator":          {false, life{sealed, doubt, seen(payments.Succeeded), payment.Returned{}}, "sending in_doubt"},
-		"what a block has is not sent again":     {false, life{sealed, doubt, decided(payment.Unpaid, payments.Sent)}, "sending in_doubt"},
-		"what never arrived is sent again":       {false, life{sealed, doubt, decided(payment.Unpaid, payments.Sending)}, "queued "},
-		"an order that never arrived is not":     {true, life{sealed, doubt, decided(payment.Unpaid, payments.Sending), sealed}, "queued cancelling"},
-		"an erased end stays":                    {false, life{sealed, seen(payments.Succeeded), erased, decided(payment.Unpaid, payments.Sending)}, "succeeded settled"},
-		"a note has the end from before a loss":  {false, life{late, payment.Recalled{Fate: payment.WasCancelled}}, "cancelled "},
-		"a lost batch has paid a cancelled one":  {false, life{cancel, payment.FoundPaid{}, found}, "sending "},
-		"a failure that a deep reorg has undone": {true, life{late, doubt, decided("succeeded", payments.Succeeded)}, "failed settled"},
+		"the common case":                                {false, life{sealed, seen(payments.Sent), seen(payments.Delivered), seen(payments.Succeeded)}, "succeeded "},
+		"a reorg":                                        {false, life{sealed, seen(payments.Sent), seen(payments.Sending)}, "sending ledger_busy"},
+		"a last ledger goes down":                        {false, life{sealed, seen(payments.Delivered), unread}, "delivered route"},
+		"a batch runs without it":                        {false, life{sealed, payment.Returned{}, cancel}, "cancelled "},
+		"a filled one is not sent again":                 {false, life{sealed, filled, seen(payments.Sending), payment.Returned{}}, "sending in_doubt"},
+		"a cancellation comes too late":                  {false, life{sealed, cancel, deny, late}, "sending "},
+		"a cancelled order is not sent":                  {true, life{cancel, short, payment.Unblocked{}, allow, sealed}, "queued cancelling"},
+		"a cancelled order expires":                      {true, life{cancel, late}, "cancelled "},
+		"a cancelled order is paid by a rival":           {true, life{cancel, used}, "failed reference_used"},
+		"a denied order is paid by a stranger":           {true, life{deny, found, seen(payments.Succeeded)}, "succeeded "},
+		"a denial is final":                              {false, life{hold, deny, allow}, "failed screening_denied"},
+		"a decision overtakes the hold":                  {false, life{allow, hold}, "queued screening_allowed"},
+		"an unclear answer is no approval":               {false, life{screened("Allow ")}, "queued screening_unavailable"},
+		"a doubt waits for an operator":                  {false, life{sealed, doubt, seen(payments.Succeeded), payment.Returned{}}, "sending in_doubt"},
+		"what a block has is not sent again":             {false, life{sealed, doubt, decided(payment.Unpaid, payments.Sent)}, "sending in_doubt"},
+		"what never arrived is sent again":               {false, life{sealed, doubt, decided(payment.Unpaid, payments.Sending)}, "queued "},
+		"an order that never arrived is not":             {true, life{sealed, doubt, decided(payment.Unpaid, payments.Sending), sealed}, "queued cancelling"},
+		"an erased end stays":                            {false, life{sealed, seen(payments.Succeeded), erased, decided(payment.Unpaid, payments.Sending), madeGood}, "succeeded settled"},
+		"one that is being made good takes no other end": {false, life{sealed, seen(payments.Succeeded), erased, decided(payment.Unpaid, payments.Sending), decided("succeeded", payments.Sending)}, "succeeded in_doubt"},
+		"a note has the end from before a loss":          {false, life{late, payment.Recalled{Fate: payment.WasCancelled}}, "cancelled "},
+		"a lost batch has paid a cancelled one":          {false, life{cancel, payment.FoundPaid{}, found}, "sending "},
+		"a failure that a deep reorg has undone":         {true, life{late, doubt, decided("succeeded", payments.Succeeded)}, "failed settled"},
 	} {
 		s := queued(c.isOrder)
 		for _, event := range c.events {

@@ -16,12 +16,16 @@ const Unpaid Decision = "unpaid"
 // Decisions lists them all.
 var Decisions = []Decision{Decision(payments.Succeeded), Decision(payments.Refunded), Decision(payments.Voided), Unpaid}
 
+var beingMadeGood = payments.Reason{Code: InDoubt, Message: "An operator has begun to settle it as unpaid. If `trestle gateway settle` has stopped, run it again."}
+
 // settle takes an operator's word, unless the ledgers or an earlier end may contradict it.
 func (s State) settle(e Decided) (Step, error) {
 	end, status := s.Progress, payments.Status(e.Decision)
 	switch {
 	case e.Decision == Unpaid:
 		return s.settleAsUnpaid(e)
+	case s.Reason == beingMadeGood:
+		return Step{}, fmt.Errorf("it has been settled as %s, and a new payment may be on its way; say that again to finish", Unpaid)
 	case s.Status.Ended() && status != s.Status:
 		return Step{}, fmt.Errorf("it has ended as %s, which never changes, so say that or %s", s.Status, Unpaid)
 	case status == e.Shown.Status:
@@ -52,8 +56,13 @@ func (s State) settleAsUnpaid(e Decided) (Step, error) {
 	}
 	step := s.endAsSettled(s.Progress)
 	step.Reason = payments.Reason{Code: Settled, Message: "A deep reorg erased it."}
-	if step.NeedsMakingGood = s.Status == payments.Succeeded && !s.IsOrder && e.NextKey != ""; step.NeedsMakingGood {
+	switch {
+	case s.Status != payments.Succeeded || s.IsOrder || e.NextKey == "":
+	case e.IsMadeGood:
 		step.Reason.Message += " The payment with the key " + e.NextKey + " makes it good."
+	default: // SECURITY: the decision is stored before the new payment, so that no other decision can follow that.
+		step = Step{State: s, NeedsMakingGood: true}
+		step.Reason = beingMadeGood
 	}
 	return step, nil
 }

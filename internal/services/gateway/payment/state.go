@@ -41,7 +41,7 @@ type Step struct {
 	NeedsNote bool
 	// GoesAsDeposit means that it leaves the queue of instant payments for that of deposits.
 	GoesAsDeposit bool
-	// NeedsMakingGood means that it keeps an end which a reorg has erased, and a new payment must pay its recipient.
+	// NeedsMakingGood means that it keeps an end which a reorg has erased, and stays in doubt until a new payment to its recipient is stored.
 	NeedsMakingGood bool
 }
 
@@ -119,7 +119,7 @@ const (
 	LikeLateOrphan     Doubt = "A repair has let stand a transfer like this order, which may have been delivered after the gateway gave it up."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."
-	filledAndDropped   Doubt = "A filler has paid its recipient, and a reorg has then dropped its deposit, which its batch can no longer make."
+	fillErased         Doubt = "Its batch can no longer make its deposit, and the destination no longer shows a fill of it that was final."
 	voidedBeforeLoss   Doubt = "A repair has voided it, and the database has since lost data, which may have had an earlier end."
 )
 

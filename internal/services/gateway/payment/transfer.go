@@ -2,6 +2,7 @@ package payment
 
 import (
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -80,6 +81,15 @@ func filled(p payments.Progress, t *transfer.Transfer) payments.Progress {
 		}
 	}
 	return p
+}
+
+// FilledAndDropped is the end of a payment that a filler has made, and whose deposit no block has or will have. The blocks are final ones.
+func FilledAndDropped(fill sending.Fill, asOf transfer.AsOf) payments.Progress {
+	tx := payments.Tx{Hash: fill.Tx, Block: fill.Block}
+	return payments.Progress{
+		Status: payments.Succeeded, Destination: tx, AsOf: asOf, Fill: payments.Fill{Filler: fill.Filler, Fee: fill.Fee, Received: fill.Received, Tx: tx, Final: true},
+		Reason: payments.Reason{Code: notRepaid.Code, Message: "A filler has paid the recipient. A reorg then dropped the deposit, which could not be sent again, and did not repay the filler."},
+	}
 }
 
 var notRepaid = payments.Reason{Code: "filler_not_repaid", Message: "A filler has paid the recipient. The deposit was then refunded or voided, and did not repay the filler."}

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/fills"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -33,6 +34,8 @@ type Doubt struct {
 	// Like has the transfers with its recipient and amount that a repair has let stand, and Unread says why that may not be all.
 	Like   []following.Orphan
 	Unread error
+	// FillUndecided says why it is not known whether a filler has paid it, if no block has it.
+	FillUndecided error
 }
 
 // Evidence puts what the ledgers show in words.
@@ -41,7 +44,11 @@ func (d *Doubt) Evidence() string {
 	if d.IsUntraced {
 		text = "cannot tell, since the gateway has no record of its batches: look for it among the treasury's transfers to its recipient"
 	}
-	if d.Shown.Status != payments.Sending {
+	if d.FillUndecided != nil {
+		return text + "; the destination does not say whether it was filled: " + d.FillUndecided.Error()
+	} else if fill := d.Shown.Fill; fill.Final && d.Shown.Source == (payments.Tx{}) {
+		return fmt.Sprintf("%s, but a filler has paid its recipient %s, in transaction %s", text, fill.Received, fill.Tx.Hash)
+	} else if d.Shown.Status != payments.Sending {
 		text = strings.TrimSpace(fmt.Sprintf("%s %s", d.Shown.Status, d.Shown.Reason.Code)) + ", from transaction " + d.Shown.Source.Hash.Hex()
 		if d.Shown.Destination != (payments.Tx{}) {
 			text += " to " + d.Shown.Destination.Hash.Hex()
@@ -162,13 +169,50 @@ func (c Config) eachDoubted(ctx context.Context, visit func(store.Batch, []Doubt
 			}
 			err := looks.Wait()
 			for i := 0; i < len(some) && err == nil; i++ {
-				err = visit(some[i].Batch, of[some[i].Queue.Source()].about(some[i], shown[i], &of[protocol.Ashgrove]))
+				doubts := of[some[i].Queue.Source()].about(some[i], shown[i], &of[protocol.Ashgrove])
+				if err = c.addFills(ctx, some[i].Batch, doubts); err == nil {
+					err = visit(some[i].Batch, doubts)
+				}
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// addFills shows the fills of those fast members of a batch that no block has. A doubt is older than any fill that is on its way.
+func (c Config) addFills(ctx context.Context, b store.Batch, doubts []Doubt) (err error) {
+	var asked []fills.Lacking
+	for i := range doubts {
+		if d := &doubts[i]; d.Speed == payments.Fast && d.Shown.Status == payments.Sending {
+			asked = append(asked, fills.Lacking{Seq: b.Members[i].Seq})
+		}
+	}
+	if len(asked) == 0 {
+		return nil
+	}
+	if b.Queue.IsSponsored() {
+		seqs := make([]int64, len(asked))
+		for i := range asked {
+			seqs[i] = asked[i].Seq
+		}
+		stored, err := c.Store.Payments(ctx, seqs)
+		if err != nil {
+			return err
+		}
+		for i := range stored {
+			asked[i] = fills.Lacking{Seq: stored[i].Seq, Order: stored[i].Request.Order}
+		}
+	}
+	answers, err := fills.Ask(ctx, c.Client, c.Store, b.Number, asked)
+	for i := range doubts {
+		answer := answers[b.Members[i].Seq]
+		if doubts[i].FillUndecided = answer.Undecided; answer.IsFilled() {
+			doubts[i].Shown = answer.End
+		}
+	}
+	return err
 }
 
 // look returns the transfers that the ledgers show for each member: under its reference, and under those that it had in earlier batches.

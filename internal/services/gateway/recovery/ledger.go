@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/engine/reading"
+	"trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/fills"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/protocol"
@@ -29,7 +33,8 @@ type ledger struct {
 	name string
 	say  func(format string, args ...any)
 
-	at store.Recovery // as it is stored
+	at    store.Recovery // as it is stored
+	cutAt time.Time      // by which its cut was final
 	// unsettled has the numbers of the database's batches that may or may not have run.
 	unsettled map[reading.LinkHash]int64
 	after     uint64 // a block up to which none of them had run
@@ -102,6 +107,7 @@ func (l *ledger) moveCut(ctx context.Context, notes ...byte) (err error) {
 }
 
 func (l *ledger) listUnsettled(ctx context.Context) error {
+	l.cutAt = cmp.Or(l.cutAt, time.Now())
 	l.unsettled, l.after = map[reading.LinkHash]int64{}, l.at.Cut.Block
 	return l.eachLinked(ctx, func(batch store.Batch) {
 		if !batch.IsCarried {
@@ -213,6 +219,9 @@ func (l *ledger) unpaid(ctx context.Context, number int64, paid []reading.Tagged
 	batch, err := l.Store.Batch(ctx, number)
 	if err == nil && batch.Queue != store.Instant && len(missingFrom(paid, batch)) > 0 {
 		if _, err = treasury.DoubtOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
+			err = l.endFilled(ctx, number, missingFrom(paid, batch))
+		}
+		if err == nil {
 			batch, err = l.Store.Batch(ctx, number)
 		}
 	}
@@ -224,6 +233,21 @@ func (l *ledger) unpaid(ctx context.Context, number int64, paid []reading.Tagged
 		}
 	}
 	return seqs, err
+}
+
+// endFilled waits until the destination shows which of some unpaid members were filled, and ends those.
+func (l *ledger) endFilled(ctx context.Context, number int64, unpaid []int64) error {
+	for isSaid := false; ; isSaid = true {
+		err := fills.End(ctx, l.Client, l.Store, number, unpaid, l.cutAt)
+		if !errors.Is(err, sending.ErrFillUndecided) {
+			return err
+		} else if !isSaid {
+			l.say("%s: waiting until the destination's final blocks show whether fillers have paid what was never made.", l.name)
+		}
+		if !service.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 func missingFrom(paid []reading.TaggedPayment, batch store.Batch) (seqs []int64) {

@@ -67,23 +67,41 @@ type settlement struct {
 	err     error
 }
 
-// carryOut stores those settlements of a batch that have no error, and sets that of any whose new payment is refused.
-func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) error {
+// makeGood stores the new payments that some settlements of a batch need, and sets the error of any whose payment is refused.
+func (c Config) makeGood(ctx context.Context, batch int64, all []settlement) error {
+	var begun, refused []store.Report
 	var submissions []store.Submission
 	var submitted []*settlement
 	for i := range all {
-		if all[i].step.NeedsMakingGood {
-			submissions, submitted = append(submissions, store.Submission{Payment: all[i].again}), append(submitted, &all[i])
+		if one := &all[i]; one.step.NeedsMakingGood {
+			begun = append(begun, store.Report{Seq: one.seq, Event: one.decided})
+			submissions, submitted = append(submissions, store.Submission{Payment: one.again}), append(submitted, one)
 		}
 	}
-	if len(submissions) > 0 {
-		answers, err := c.Store.Accept(ctx, submissions)
-		if err != nil {
-			return err
+	if len(begun) == 0 {
+		return nil
+	} else if err := c.Store.Settle(ctx, batch, begun); err != nil {
+		return err
+	}
+	answers, err := c.Store.Accept(ctx, submissions)
+	for i := range answers {
+		one := submitted[i]
+		if one.err, one.decided.IsMadeGood = answers[i].Err, true; one.err == nil {
+			one.step, one.err = payment.Next(one.step.State, one.decided)
+		} else if errors.Is(one.err, store.ErrConflict) { // Its key can make no such payment, so any decision is open again.
+			refused = append(refused, store.Report{Seq: one.seq, Event: payment.Doubted{Why: payment.Erased, End: one.step.Progress}})
 		}
-		for i := range answers {
-			submitted[i].err = answers[i].Err
-		}
+	}
+	if len(refused) == 0 {
+		return err
+	}
+	return c.Store.Record(ctx, batch, refused)
+}
+
+// carryOut stores those settlements of a batch that have no error.
+func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) error {
+	if err := c.makeGood(ctx, batch, all); err != nil {
+		return err
 	}
 	var decided []store.Report
 	var report strings.Builder
@@ -103,12 +121,12 @@ func (c Config) carryOut(ctx context.Context, batch int64, all []settlement) err
 	return err
 }
 
-// settlement tries a decision out, so that a payment which makes the old one good can be stored first.
+// settlement tries a decision out, and prepares the payment that may have to make the old one good.
 //
 // SECURITY: that one's key follows from the old one's ID, so a repeat makes no third, even after a loss of data.
 func (d *Doubt) settlement(m *store.Member, queue store.Queue, decision payment.Decision) settlement {
 	s := settlement{id: d.ID, seq: m.Seq, decided: payment.Decided{
-		Decision: decision, Now: time.Now(), Shown: d.Shown, MayRun: d.MayRun, AwaitsRepair: d.mayBeUnrepaired(), IsRepeated: len(d.Repeats) > 0, Evidence: d.Evidence(),
+		Decision: decision, Now: time.Now(), Shown: d.Shown, MayRun: d.MayRun, AwaitsRepair: d.mayBeUnrepaired() || d.FillUndecided != nil, IsRepeated: len(d.Repeats) > 0, Evidence: d.Evidence(),
 	}}
 	if !d.Refill {
 		s.decided.NextKey = "again-" + d.ID

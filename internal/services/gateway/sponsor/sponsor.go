@@ -31,6 +31,8 @@ type Carrier struct {
 	warnings *rate.Sometimes
 	release  func(batch int64, unpaid []int64)
 
+	lackedSince map[int64]time.Time // by Seq; only Plan uses it
+
 	planned    sync.Map // a *sending.Offer by Seq, in the batches of the last plan
 	passedOver sync.Map // a payments.Reason, by Seq
 }
@@ -43,7 +45,7 @@ func New(c *sending.Client, db *store.Store, key client.Key, direction protocol.
 		sponsor.Share(room)
 	}
 	return &Carrier{
-		client: c, sponsor: sponsor, store: db, queue: queue,
+		client: c, sponsor: sponsor, store: db, queue: queue, lackedSince: map[int64]time.Time{},
 		log: log.With("queue", queue.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
 	}
 }

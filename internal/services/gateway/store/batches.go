@@ -133,6 +133,11 @@ func (s *Store) Batch(ctx context.Context, number int64) (Batch, error) {
 	return b.withoutLeavers(), err
 }
 
+// AsSealed is Batch with the members that have gone back to their queue, since the lots of the others depend on those.
+func (s *Store) AsSealed(ctx context.Context, number int64) (Batch, error) {
+	return reading(ctx, s, func(t *session) (Batch, error) { return t.batch(number) })
+}
+
 // OpenBatches returns the first batches after a number that still have to be sent or followed, in order.
 func (s *Store) OpenBatches(ctx context.Context, after int64, limit int) ([]Batch, error) {
 	return reading(ctx, s, func(t *session) ([]Batch, error) {

@@ -114,6 +114,9 @@ func (s *Store) Doubts(ctx context.Context, after int64) (all []Doubted, last in
 			}
 			one := Doubted{Batch: b, Returns: returns}
 			for i := range stored {
+				if b.After == 0 { // No plan has made it, and schema 13 stored such a member without its filler's fee.
+					b.Members[i] = stored[i].withTerms(b.Members[i])
+				}
 				one.Payments = append(one.Payments, s.present(stored[i], b.Members[i].Ref, b.Members[i].Progress))
 			}
 			all = append(all, one)

@@ -90,10 +90,12 @@ func (p *Payment) AsMember() Member {
 	})
 }
 
-// withTerms adds to a member what its payment says of its last ledger and its fee.
+// withTerms adds to a member what its payment says of its last ledger and its fees.
 func (p *Payment) withTerms(m Member) Member {
 	if m.LastChain = p.LastChain; p.Request.Order != nil {
 		m.LastChain, m.FeeTo = p.Request.Order.LastChain, p.Request.Order.FeeTo
+	} else {
+		m.Amount = OrderOf(p.Request).Debit() // A fast row's entry has the filler's fee on top.
 	}
 	return m
 }

@@ -270,7 +270,7 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 		if len(unpaid) == 0 || isInstant {
 			done(unpaid)
 		} else {
-			go c.release(term, after, unpaid, done)
+			go c.release(term, number, after, unpaid, done)
 		}
 	})
 	if err != nil {

@@ -3,19 +3,21 @@ package treasury
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/sending"
+	"trestle.example/trestle/internal/services/gateway/fills"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
 var forRepair = payments.Reason{
 	Code:    CannotSend,
-	Message: "Its batch ran without it. It is sent again once both ledgers can be read and show that it was not delivered, which may take a repair of the bridge.",
+	Message: "Its batch ran without it. It is sent again once both ledgers can be read and show that it was neither filled nor delivered, which may take a repair of the bridge.",
 }
 
 // DoubtOrphans puts the payments in doubt that may have been delivered, dropped by a reorg, and let stand by a repair since some block. It returns the block of
@@ -57,14 +59,19 @@ func (c *carrier) delivered(ctx context.Context, number int64, after, repairedAt
 	return isDelivered, err
 }
 
-// release calls done for a batch that ran without some payments, once those are in doubt that a dropped copy of it may have delivered.
+// release calls done for a batch that ran without some payments, once those are in doubt that a dropped copy of it may have delivered,
+// and those have ended that a filler has paid.
 //
-// SECURITY: only a repair says which those are. The others go back to their queue.
-func (c *carrier) release(term context.Context, after uint64, unpaid []int64, done func(unpaid []int64)) {
+// SECURITY: only a repair and the destination say which those are. The others go back to their queue.
+func (c *carrier) release(term context.Context, number int64, after uint64, unpaid []int64, done func(unpaid []int64)) {
 	waiting, stop := context.WithCancel(term)
 	defer stop()
+	since := time.Now()
 	repeat(waiting, c.config.Log.With("task", "release", "ledger", c.config.Client.Deployment.Name(c.side)), checkEvery, func(ctx context.Context) error {
 		_, err := c.doubtOrphans(ctx, after)
+		if err == nil {
+			err = fills.End(ctx, c.config.Client, c.config.Store, number, unpaid, since)
+		}
 		for _, seq := range unpaid {
 			if err != nil {
 				c.held.Store(seq, true)
@@ -75,6 +82,8 @@ func (c *carrier) release(term context.Context, after uint64, unpaid []int64, do
 		if err == nil {
 			stop()
 			done(unpaid)
+		} else if errors.Is(err, sending.ErrFillUndecided) { // That only takes some blocks.
+			return nil
 		}
 		return err
 	})
