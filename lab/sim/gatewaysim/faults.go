@@ -143,8 +143,9 @@ func (w *world) reorgs() {
 	}
 }
 
-func (w *world) pause() {
-	l := w.anyLedger()
+func (w *world) pause() { w.pauseOn(w.anyLedger()) }
+
+func (w *world) pauseOn(l *ledger) {
 	l.submit(audittest.Admin, l.contract.End.Bridge, bridge.Endpoint.PackPause())
 	w.sleep(2, 25)
 	// A reorg can undo the admin's call, so it waits until that is final.

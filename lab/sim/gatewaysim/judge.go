@@ -57,12 +57,14 @@ type purpose struct {
 	isOnce bool
 	// isShunned means that its ledger refuses the recipient for a time. No other purpose has that recipient.
 	isShunned bool
-	keys      []*key
+	// isFast means that a filler may pay it. No other purpose has that recipient either.
+	isFast bool
+	keys   []*key
 }
 
 func (r *route) newPurpose(direction protocol.Direction, dollars int) *purpose {
-	p := &purpose{route: r, ledger: r.ledgers[direction.Destination()], to: common.BigToAddress(big.NewInt(int64(0x10000 + len(r.purposes)))), digit: 1}
-	if n := len(r.purposes); n > 0 && r.purposes[n-1].digit*10 < protocol.Unit && !r.purposes[n-1].isShunned && r.chance(0.5) {
+	p := &purpose{route: r, ledger: r.ledgers[direction.Destination()], to: r.nextRecipient(), digit: 1}
+	if n := len(r.purposes); n > 0 && r.purposes[n-1].digit*10 < protocol.Unit && !r.purposes[n-1].isShunned && !r.purposes[n-1].isFast && r.chance(0.5) {
 		p.to, p.digit = r.purposes[n-1].to, r.purposes[n-1].digit*10
 	}
 	p.amount = protocol.Amount(dollars)*protocol.Unit + p.digit
@@ -70,7 +72,16 @@ func (r *route) newPurpose(direction protocol.Direction, dollars int) *purpose {
 	return p
 }
 
-func (p *purpose) timesPaid(at *block) int { return int(at.received[p.to] / p.digit % 10) }
+func (r *route) nextRecipient() common.Address {
+	return common.BigToAddress(big.NewInt(int64(0x10000 + len(r.purposes))))
+}
+
+func (p *purpose) timesPaid(at *block) int {
+	if p.isFast {
+		return int((at.received[p.to] + p.amount/2) / p.amount)
+	}
+	return int(at.received[p.to] / p.digit % 10)
+}
 
 // count returns how many payments some of its keys stand for.
 func (p *purpose) count(matches func(*key) bool) (n int) {
@@ -314,7 +325,7 @@ func (r *route) balanceBooks() {
 		}
 		times := p.timesPaid(p.ledger.head())
 		if len(p.keys) > 0 && p.keys[0].request.Order == nil {
-			paid += protocol.Amount(times) * p.amount
+			paid += protocol.Amount(times-p.count((*key).isUnrepaid)) * p.amount
 		} else if len(p.keys) > 0 {
 			earned += protocol.Amount(times) * p.keys[0].request.Order.Fee
 		}

@@ -52,6 +52,18 @@ var bugs = []struct {
 		"porter-4b", "a recovery does not read what a repair has let stand", "paid twice", 316,
 		edit{gateway + "recovery/orphans.go", "all = append(all, lost...)", `if !isPlanted("porter-4b") { all = append(all, lost...) }`},
 	},
+	{
+		"tally-1", "a batch goes again with a part of a lot", "paid twice", 6,
+		edit{"internal/engine/sending/lots.go", "return count[o.lot] < o.size", `return count[o.lot] < o.size && !isPlanted("tally-1")`},
+	},
+	{
+		"tally-9", "a payment goes back to its queue before the destination is asked", "paid twice", 42,
+		edit{gateway + "fills/fills.go", "} else if batch.FillFeeBps != 0 {", `} else if batch.FillFeeBps != 0 && !isPlanted("tally-9") {`},
+	},
+	{
+		"tally-2", "an order fails before the destination is asked", "false failure", 78,
+		edit{gateway + "fills/fills.go", "p.Order != nil && p.Order.Fast {", `p.Order != nil && p.Order.Fast && !isPlanted("tally-2") {`},
+	},
 }
 
 // noSecondRecord takes out a later guard, which would turn a forgotten key into a 503.
@@ -60,10 +72,16 @@ var noSecondRecord = edit{
 	`func() error { if isPlanted("guard-1") || isPlanted("world-4") { return nil }; return t.checkNew(c, d.precedents) }(); err`,
 }
 
+// noWaitForFunds takes out the wait of a filled lot, which came with those fixes.
+var noWaitForFunds = edit{
+	"internal/engine/sending/chain_batch.go", "if b.FillFeeBps == 0 || len(orders) == 0 {",
+	`if b.FillFeeBps == 0 || len(orders) == 0 || isPlanted("tally-1") || isPlanted("tally-9") {`,
+}
+
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
 	const seeds = 1_000
-	edits := []edit{noSecondRecord}
+	edits := []edit{noSecondRecord, noWaitForFunds}
 	for _, bug := range bugs {
 		edits = append(edits, bug.edit)
 	}

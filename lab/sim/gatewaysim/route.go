@@ -129,8 +129,12 @@ func (w *world) mendRoute() {
 // treasuryHolds adds up the treasury's tokens on both ledgers.
 func (r *route) treasuryHolds() (sum protocol.Amount) {
 	for _, l := range r.ledgers {
-		call := ethereum.CallMsg{To: &l.contract.End.Token, Data: audittest.Dollar.PackBalanceOf(r.treasuryKey.Address())}
-		sum += protocol.Amount(must.Get(audittest.Dollar.UnpackBalanceOf(must.Get(l.chain.Call(l.head().Header, l.head().State, call)))).Uint64())
+		sum += l.balanceOf(l.head(), r.treasuryKey.Address())
 	}
 	return sum
+}
+
+func (l *ledger) balanceOf(at *block, account common.Address) protocol.Amount {
+	call := ethereum.CallMsg{To: &l.contract.End.Token, Data: audittest.Dollar.PackBalanceOf(account)}
+	return protocol.Amount(must.Get(audittest.Dollar.UnpackBalanceOf(must.Get(l.chain.Call(at.Header, at.State, call)))).Uint64())
 }

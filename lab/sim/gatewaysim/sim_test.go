@@ -23,7 +23,7 @@ var wanted = []string{
 	"fault: crash", "fault: freeze", "answer lost", "answer to a commit lost", "gateway's transaction orphaned",
 	"one key at several replicas at once", "key used with another body", "order submitted by a stranger", "refused: reference_in_use",
 	"gateway asked for a recovery", "ended again after a loss: succeeded", "ended again after a loss: cancelled",
-	"paid beside a broken route", "key used on another route", "decision posted", "payment asked for by another account", "refused: limit_exceeded", "onward payment", "fee paid",
+	"paid beside a broken route", "key used on another route", "decision posted", "payment asked for by another account", "refused: limit_exceeded", "onward payment", "filled deposit dropped", "fee paid",
 	"shown: succeeded", "shown: cancelled", "shown: failed screening_denied", "shown: failed order_expired", "shown: queued earlier_orders",
 }
 

@@ -103,6 +103,9 @@ func (w *world) play() {
 		causes = faults
 		w.plot(w.anyRoute().reorgTooDeeply)
 	}
+	if w.result.Seed%(3*Stories) == Stories+Storm { // That is every third storm.
+		w.plot(w.anyRoute().dropFills)
+	}
 	w.lateStarts = pick(w, 0, 0, 0.3)
 	for range w.between(s.faults/2, s.faults) {
 		go w.keepCausing(pick(w, causes...))

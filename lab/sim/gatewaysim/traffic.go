@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -179,8 +180,11 @@ func (r *route) sign(customer keys.Key, order client.Order, isShortLived bool) p
 	signed := client.Authorization{
 		Order: order, From: customer.Address(), ValidBefore: uint64(time.Now().Add(life).Unix()), Bridge: l.contract.End.Bridge, Batches: l.repairMark(),
 	}
-	if order.Fee != 0 || order.Onward != "" {
+	if order.Fee != 0 || order.Onward != "" || order.Fast {
 		signed.Form = client.Full
+	}
+	if order.Fast {
+		signed.FillBy = math.MaxUint32
 	}
 	if order.Onward != "" {
 		signed.LastChain = r.other().Brindle.ChainID
@@ -302,7 +306,8 @@ func (r *route) callFor(o *client.Authorization) []byte {
 		return bridge.Endpoint.PackDepositFor(bindings.IVaultDeposit{Recipient: o.To, Amount: wide(o.Amount), Ref: o.Ref()}, signed, nil)
 	case isDeposit:
 		return bridge.Endpoint.PackDepositOrder(bindings.IDepositOrdersDepositOrder{
-			Recipient: o.To, Amount: wide(o.Amount), Ref: o.Ref(), Fee: wide(o.Fee), FeeRecipient: o.FeeTo, Offer: bridge.PackOffer(protocol.Offer{}),
+			Recipient: o.To, Amount: wide(o.Amount), Ref: o.Ref(), Fee: wide(o.Fee), FeeRecipient: o.FeeTo, Lifetime: uint32(o.Lifetime / time.Second),
+			Offer: bridge.PackOffer(protocol.Offer{FeeBps: o.FillFeeBps, FillBy: o.FillBy}),
 		}, signed, nil)
 	case o.Form == client.Plain:
 		return bridge.Minter.PackBurnFor(bindings.IMinterBurn{Amount: wide(o.Amount), ChainId: chainID, Recipient: o.To, Ref: o.Ref()}, signed)
