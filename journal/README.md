@@ -178,6 +178,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [gateway-index](gateway-index.md) | One index serves the search, and shows when a row is missing. |
 | [gateway-onward-and-fees](gateway-onward-and-fees.md) | One payment follows both legs of an onward transfer, and its fee is read from the ledger. |
 | [gateway-under-load](gateway-under-load.md) | Busy senders rely on nonces, and new orders get a share of each block that falls as the base fee rises. |
+| [fills-of-dropped-deposits](fills-of-dropped-deposits.md) | A lot goes again whole or not at all, and one function asks the destination before its payments get another lot or an end. |
 
 ## Speed and capacity
 

@@ -11,3 +11,5 @@ Test: go test ./internal/tools/payroll -run 'TestAFastPayroll|TestALaterRunSends
 it asks the destination first. Rows that a filler has paid stay `pending` with that fill's transaction, and the others go on.
 
 **Cost.** One synced file for up to 96 rows, which is deleted once they are final. A lot that goes again has a transaction of its own. Rows whose lot cannot go again wait 15 s and the destination's finality.
+
+[The design](../fills-of-dropped-deposits.md) has the options and the costs.
