@@ -15,7 +15,7 @@ import (
 
 func (c *console) roleCommands() []*cobra.Command {
 	return []*cobra.Command{
-		c.rotate(),
+		c.onEveryRoute(c.rotate()),
 		c.addresses("add-monitor", "Let accounts pause the bridge",
 			func(a []common.Address) admin.Task { return admin.SetMonitors(c.ends, a, true) }),
 		c.addresses("remove-monitor", "Take away accounts' right to pause",
@@ -80,7 +80,7 @@ func (c *console) rotate() *cobra.Command {
 		remove, add []string
 		change      admin.Rotation
 	)
-	command := c.task("rotate", "Change the signers (timelocked)", cobra.NoArgs, func([]string) (_ admin.Task, err error) {
+	command := c.task("rotate", "Change the signers of every route that has them (timelocked)", cobra.NoArgs, func([]string) (_ admin.Task, err error) {
 		if change.Remove, err = parseAddresses(remove...); err == nil {
 			change.Add, err = parseAddresses(add...)
 		}

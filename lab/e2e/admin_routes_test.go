@@ -69,6 +69,12 @@ func TestARouteIsAddedConnectedRetiredAndPausedWithTheOthers(t *testing.T) {
 	admin(network.AdminKey, "disconnect", "--route", "elm", "--by", "elm", "--send", "--wait").Expect(0, "stop carrying onward transfers to brindle")
 	admin(network.AdminKey, "status", "--only", "ashgrove").Expect(0, "to elm: connected", "to brindle: not connected", "ashgrove/elm: running, epoch")
 
+	old, fresh := w.net.Accounts["signer-1"].Hex(), common.Address{0x51}.Hex()
+	admin(network.AdminKey, "rotate", "--remove", old, "--add", fresh).Expect(0, "\nbrindle: remove signers", "The route elm has none of those signers")
+	admin(network.AdminKey, "rotate", "--add", old, "--threshold", "4", "--route", "elm", "--send", "--wait").Expect(0, "\nelm: done")
+	admin(network.AdminKey, "rotate", "--remove", old, "--add", fresh, "--send").
+		Expect(0, "ashgrove/brindle: done", "\nbrindle: done", "ashgrove/elm: done", "\nelm: done")
+
 	thaw := w.net.Process(w.net.Validators(protocol.Brindle)[0].Name).Freeze()
 	defer func() { w.must(thaw()) }()
 	admin(network.GuardianKey, "pause", "--send", "--wait=false").Expect(1, "ashgrove/brindle: done", "ashgrove/elm: done", "\nelm: done")

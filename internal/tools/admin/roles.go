@@ -161,19 +161,51 @@ type Rotation struct {
 }
 
 // Rotate changes the signers. It needs no pause, because the remaining signers' signatures stay valid.
+// Of several routes, it leaves alone one that has none of the signers to be removed.
 func Rotate(contracts []*Contract, change Rotation) Task {
-	return signerRoster.removing(contracts, change.Remove, onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		status := r.status
-		signers, threshold, err := change.apply(status.Signers, status.Threshold)
-		if err != nil || slices.Equal(signers, status.Signers) && threshold == status.Threshold {
-			return nil, err
+	return signerRoster.removing(contracts, change.Remove, func(ctx context.Context) (Proposal, error) {
+		concerned, others := change.divide(ctx, contracts)
+		if len(concerned) == 0 { // The change has been made, or is a mistake, which apply finds.
+			concerned, others = contracts, nil
 		}
-		if err := r.checkHoldNoRole(change.Add, "signer"); err != nil {
-			return nil, err
+		proposal, err := onEach(concerned, change.missing)(ctx)
+		for _, name := range others {
+			proposal.Notes = append(proposal.Notes, fmt.Sprintf("The route %s has none of those signers, and is left as it is.", name))
 		}
-		return []Call{r.timelocked(r.governance(), governance.PackSetSigners(signers, threshold),
-			"remove signers %v and add %v, making %d of %d", change.Remove, change.Add, threshold, len(signers))}, nil
-	}))
+		return proposal, err
+	})
+}
+
+// divide returns the ends of the routes that may have a signer whom the rotation names, and the names of the other routes.
+func (c Rotation) divide(ctx context.Context, contracts []*Contract) (concerned []*Contract, others []string) {
+	isConcerned, named := map[string]bool{}, slices.Concat(c.Remove, c.Add)
+	for _, end := range contracts {
+		r := end.read(ctx)
+		if r.err != nil || len(c.Remove) == 0 || slices.ContainsFunc(named, func(a common.Address) bool { return slices.Contains(r.status.Signers, a) }) {
+			isConcerned[end.Route.Name] = true
+		}
+	}
+	for _, end := range contracts {
+		if isConcerned[end.Route.Name] {
+			concerned = append(concerned, end)
+		} else if !slices.Contains(others, end.Route.Name) {
+			others = append(others, end.Route.Name)
+		}
+	}
+	return concerned, others
+}
+
+func (c Rotation) missing(r *viewBatch) ([]Call, error) {
+	status := r.status
+	signers, threshold, err := c.apply(status.Signers, status.Threshold)
+	if err != nil || slices.Equal(signers, status.Signers) && threshold == status.Threshold {
+		return nil, err
+	}
+	if err := r.checkHoldNoRole(c.Add, "signer"); err != nil {
+		return nil, err
+	}
+	return []Call{r.timelocked(r.governance(), governance.PackSetSigners(signers, threshold),
+		"remove signers %v and add %v, making %d of %d", c.Remove, c.Add, threshold, len(signers))}, nil
 }
 
 func (c Rotation) apply(current []common.Address, threshold uint8) ([]common.Address, uint8, error) {

@@ -49,3 +49,11 @@ func TestAReplacedKeyKeepsItsLimits(t *testing.T) {
 	f.wantRefusal("over the day's limit", f.send(replaced, create, "over", textOf(toBob(30))), payments.LimitExceeded, "")
 	must.Get(f.direct(f.issue("acme", "another").Secret).Create(t.Context(), "free", toBob(200)))
 }
+
+func TestAFillersFeeOnTopCountsTowardsTheLargestPayment(t *testing.T) {
+	f, row := newFixture(t), toBob(10)
+	row.Row, row.LedgerReference, row.Speed = true, "row 1", payments.Fast
+	f.wantRefusal("a fast row", f.send("limited", create, "fast", textOf(row)), payments.LimitExceeded, "amount")
+	row.Speed = payments.Standard
+	must.Get(f.as("limited").Create(t.Context(), "standard", row))
+}

@@ -176,7 +176,7 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 	if refused := s.checkFollowed("onward", r.Onward); refused != nil {
 		return refused
 	}
-	switch err := s.checkRecipient(r.Recipient); {
+	switch err, debit := s.checkRecipient(r.Recipient), store.OrderOf(r).Debit(); { // A fast row takes its filler's fee on top.
 	case err != nil:
 		return invalid("recipient", "%v", err)
 	case r.Speed == payments.Instant && r.LedgerReference != "": // SECURITY: Brindle would record the text, and Ashgrove could pay it again.
@@ -185,9 +185,9 @@ func (s *Server) admit(route *Route, caller *Caller, r payments.Request, now tim
 		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
 	case r.Speed == payments.Instant && r.Amount > route.Float: // It would wait for ever, and so would all behind it.
 		return invalid("amount", "an instant payment may be at most the float, which is %s", route.Float)
-	case caller.MaxAmount != nil && r.Amount > *caller.MaxAmount:
+	case caller.MaxAmount != nil && debit > *caller.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
-	case caller.accountLimits.MaxAmount != nil && r.Amount > *caller.accountLimits.MaxAmount:
+	case caller.accountLimits.MaxAmount != nil && debit > *caller.accountLimits.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the account may pay at most %s at once", caller.accountLimits.MaxAmount)
 	}
 	return caller.checkOwn(route.Name, r.LedgerReference)
