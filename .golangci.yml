@@ -35,7 +35,7 @@ linters:
           files:
             - "${config-path}/{protocol,contracts/bindings}/*.go"
             - "${config-path}/internal/services/{monitor,monitor/judge}/*.go"
-            - "${config-path}/internal/chain/{bridge,ethrpc,txmgr,version1}/*.go"
+            - "${config-path}/internal/chain/{bridge,ethrpc,tariff,txmgr,version1}/*.go"
             - "${config-path}/internal/plumbing/{configfile,fsutil,keys,service,daemon,outbound}/*.go"
             - "!$test"
           allow:
@@ -49,6 +49,7 @@ linters:
             - trestle.example/trestle/internal/plumbing/service$
             - trestle.example/trestle/internal/plumbing/daemon$
             - trestle.example/trestle/internal/plumbing/outbound$
+            - trestle.example/trestle/internal/chain/tariff$
             - trestle.example/trestle/internal/chain/txmgr$
             - trestle.example/trestle/internal/chain/version1$
             - trestle.example/trestle/internal/services/monitor/judge$

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 )
 
 // errCannotPay marks what keeps a new transaction from being paid for. One that is pending may still be included.
@@ -46,11 +47,11 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 		func(ctx context.Context) error {
 			if d.RunGas != 0 {
 				d.Gas, failure = a.ledger.EstimateGas(ctx, ethereum.CallMsg{From: from, To: EmptyCall().To, Data: d.Data}, head.Hash)
-				d.Gas = withDataCharge(d.RunGas, d.Gas, uint64(len(d.Data)))
+				d.Gas = withDataCharge(d.RunGas, d.Gas, uint64(len(d.Data)), head)
 			} else if d.Gas == 0 {
 				message := ethereum.CallMsg{From: from, To: d.To, Data: d.Data, Value: d.Value, AccessList: d.AccessList}
 				d.Gas, failure = a.ledger.EstimateGas(ctx, message, head.Hash)
-				d.Gas = withMargin(d.Gas, d.SpareGas)
+				d.Gas = withMargin(d.Gas, d.SpareGas, head)
 			}
 			return nil
 		})
@@ -67,9 +68,9 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 	return d, failure
 }
 
-// withMargin adds to an estimate, but does not take one that fits a transaction over Ethereum's limit.
-func withMargin(estimate, spare uint64) uint64 {
-	gas := estimate + estimate/8 + spare
+// withMargin adds to an estimate, but does not take one that fits a transaction over Ethereum's limit, or over a block's.
+func withMargin(estimate, spare uint64, head ethrpc.Header) uint64 {
+	gas := min(estimate+estimate/8+spare, max(estimate, tariff.InBlock(head)))
 	if estimate <= params.MaxTxGas-variants {
 		return min(gas, params.MaxTxGas-variants)
 	}
@@ -77,10 +78,10 @@ func withMargin(estimate, spare uint64) uint64 {
 }
 
 // withDataCharge adds to a call's RunGas, given the estimate of a transaction that only carries its bytes. A rollup such as Arbitrum
-// takes that much before the call runs. An estimate within EIP-7623's floor may be no such charge, and takes no call over Ethereum's limit.
-func withDataCharge(run, estimate, bytes uint64) uint64 {
+// takes that much before the call runs. An estimate within the ledger's floor may be no such charge, and takes no call over Ethereum's limit.
+func withDataCharge(run, estimate, bytes uint64, head ethrpc.Header) uint64 {
 	charge := estimate - min(estimate, params.TxGas+bytes*params.TxDataNonZeroGasEIP2028)
-	gas, floor := run+charge+charge/8, params.TxGas+bytes*params.TxTokenPerNonZeroByte*params.TxCostFloorPerToken
+	gas, floor := run+charge+charge/8, tariff.At(head).Floor(bytes)
 	if estimate <= floor+floor/32 {
 		return max(run, min(gas, params.MaxTxGas-variants))
 	}

@@ -7,31 +7,19 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
+// MaxBatch is the most orders in a batch. Under Amsterdam, a ledger's blocks may hold fewer that have texts.
 const MaxBatch = 500
-
-// These are the most gas that each part of a batch takes.
-const (
-	gasPerPayment    = 1_500
-	gasPerText       = 28_500 // after a takeover, when version 1 is asked about it too
-	gasPerRunOfTexts = 13_600
-	gasPerLot        = 15_000
-	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
-	gasPerRun = 65_000
-	// maxBatchGas is what a transaction has left for those parts.
-	maxBatchGas = params.MaxTxGas - 200_000
-)
 
 // SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
 // none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
@@ -55,24 +43,24 @@ func (c *Client) sendBatch(ctx context.Context, key reading.Key, orders []Order,
 	defer allowance.end()
 	return c.sendOnce(ctx, key, p, func(at *reading.View, state reading.LedgerState) (step, error) {
 		batch := bindings.Batch{Batches: reading.OldBatchesOf(p.found), Groups: groupsOf(state.Limits(), orders)}
-		most, spare := gasOf(orders[0], batch.Groups)
-		if most > maxBatchGas {
-			return step{}, reading.Refuse("the batch falls into %d runs of texts or of consecutive numbers in one lane, which may not fit a transaction; "+
-				"sort texts by amount, keep a series of numbers for each lane, or send it in parts", len(batch.Groups))
-		}
-		if limit := at.Head.MaxGas; limit != 0 && most-spare > limit { // An estimate would only say that it reverts.
-			return step{}, reading.Refuse("%w for a block of %d gas", txmgr.ErrTooMuchGas, limit)
+		most, spare := workOf(orders[0], batch.Groups)
+		// An estimate would only say that it reverts. The spare gas must fit a transaction, but is not worth a refusal for a small block.
+		prices, inAnyBlock := tariff.At(at.Head), tariff.At(ethrpc.Header{IsAmsterdam: at.Head.IsAmsterdam})
+		if len(orders) > 1 && !(prices.Holds(most) && inAnyBlock.Holds(most.Plus(spare, tariff.Batch))) {
+			return step{}, reading.Refuse("%w: it may take %d gas, in %d runs of texts or of consecutive numbers in one lane, and a transaction holds %d; "+
+				"send it in parts, sort texts by amount, or keep a series of numbers for each lane",
+				txmgr.ErrTooMuchGas, prices.Of(most.Plus(spare)), len(batch.Groups), prices.Most())
 		}
 		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
-		return step{Call: Call{Data: c.packBatch(orders[0], batch)}, spareGas: spare}, nil
+		return step{Call: Call{Data: c.packBatch(orders[0], batch)}, spare: spare}, nil
 	})
 }
 
 // isTooLarge reports whether the nodes refuse a batch that they might take in parts.
 func (p *payment) isTooLarge(err error) bool {
-	return len(p.orders) > 1 && (errors.Is(err, txmgr.ErrTooMuchGas) || ethrpc.IsGasTooHigh(err) || ethrpc.IsOutOfGas(err) && !ethrpc.IsRevert(err))
+	return len(p.orders) > 1 && (errors.Is(err, txmgr.ErrTooMuchGas) || ethrpc.IsGasTooHigh(err) || ethrpc.IsOutOfGas(err))
 }
 
 // packBatch returns the calldata of a batch, with the terms and the lifetime of its first order.
@@ -152,25 +140,37 @@ func groupIndexes(limits protocol.LaneLimits, orders []LinkedOrder) (groups [][]
 	return groups
 }
 
-// gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get
+// workOf returns the most that some groups take as an estimate finds them, and what they may take besides. Other transactions can get
 // in ahead, and use higher numbers or move the boundaries of the chunks.
-func gasOf(like Order, groups []bindings.Group) (most, spare uint64) {
+func workOf(like Order, groups []bindings.Group) (most, spare tariff.Work) {
+	runs := uint64(0)
 	for _, group := range groups {
 		count := uint64(len(group.Payments) / protocol.PaymentSize)
-		if most += count * gasPerPayment; like.Fast {
-			most += (count/protocol.LotSize + 1) * gasPerLot
+		_, first, isNumbered := protocol.SplitRef(group.FirstRef)
+		if most = most.Plus(paymentWork(!isNumbered, like.IsRow).Times(count)); like.Fast {
+			most = most.Plus(tariff.Lot.Times(count/protocol.LotSize + 1))
 		}
 		if like.IsRow {
-			most += gasPerRunOfTexts + count*gasPerRow
+			most = most.Plus(tariff.RunOfTexts)
 		}
-		if _, first, isNumbered := protocol.SplitRef(group.FirstRef); isNumbered {
-			spare += (1 + (first%128+count-1)/128) * gasPerRun
+		if isNumbered {
+			runs += 1 + (first%128+count-1)/128
 		} else {
-			most += gasPerRunOfTexts + count*gasPerText
+			most = most.Plus(tariff.RunOfTexts)
 		}
 	}
-	spare = max(spare, gasPerRun)
-	return most + spare, spare
+	return most, tariff.RunOfNumbers.Times(max(runs, 1))
+}
+
+// paymentWork is the most that one payment of a batch takes, apart from its group.
+func paymentWork(isText, isRow bool) (work tariff.Work) {
+	if work = tariff.Payment; isText {
+		work = work.Plus(tariff.Text)
+	}
+	if isRow {
+		work = work.Plus(tariff.Row)
+	}
+	return work
 }
 
 func (c *Client) validateBatch(orders []Order) error {

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/enginetest"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -126,9 +128,10 @@ func TestTheDearestBatchesFitATransactionOrAreRefused(t *testing.T) {
 			texts = append(texts, Deposit(common.MaxAddress, []protocol.Amount{1, 2_000, 30_000}[i/5%3]*enginetest.Dollar, fmt.Sprint(i)))
 			scattered = append(scattered, NumberedDeposit(common.MaxAddress, enginetest.Dollar, "scattered", 1_000*i))
 		}
-		for name, orders := range map[string][]Order{"texts": texts, "scattered": scattered[:maxBatchGas/(gasPerRun+gasPerPayment)]} {
+		for name, orders := range map[string][]Order{"texts": texts, "scattered": scattered[:tariff.At(ethrpc.Header{}).Count(tariff.RunOfNumbers.Plus(tariff.Payment), tariff.Batch)]} {
 			must.Get(w.SendBatch(w.ctx, enginetest.Alice, orders))
-			most, _ := gasOf(Order{}, batchOf(orders...).Groups)
+			estimated, spare := workOf(Order{}, batchOf(orders...).Groups)
+			most := estimated.Plus(spare).Osaka
 			if used := w.nodes[protocol.Ashgrove].lastGas; used > most {
 				w.t.Errorf("%d %s took %d gas, and at most %d was expected", len(orders), name, used, most)
 			}

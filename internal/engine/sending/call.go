@@ -11,12 +11,10 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/engine/reading"
 )
-
-// spareGas covers storage that was warm or set when gas was estimated, and is not when the call runs.
-const spareGas = 60_000
 
 // idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
 type idempotentCall struct {
@@ -35,7 +33,7 @@ type idempotentCall struct {
 type step struct {
 	Call
 	isApproval bool
-	spareGas   uint64 // how much more than its estimate this particular call may need
+	spare      tariff.Work // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
 	// isFirst means that no earlier transaction had any of its orders, so none of those counts as its failure.
@@ -147,7 +145,7 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return txmgr.Call{}, fmt.Errorf("prepare the call by %s: %w", account.Account, err)
 	}
-	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, Gas: a.step.gas, RunGas: a.step.runGas, SpareGas: spareGas + a.step.spareGas}, nil
+	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, Gas: a.step.gas, RunGas: a.step.runGas, SpareGas: tariff.At(a.checked.Head).Of(tariff.Spare.Plus(a.step.spare))}, nil
 }
 
 func (a *attempts) note(tx *types.Transaction) error {

@@ -8,12 +8,13 @@ import (
 	"slices"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// MaxCancel is the most references in one call of Cancel, which keeps its transaction within the ledgers' gas limit.
+// MaxCancel is the most references in one call of Cancel.
 const MaxCancel = 150
 
 // Cancel uses up those of the key's references that are unused, so that no transaction or signed order can ever pay them.
@@ -79,7 +80,7 @@ func (c *Client) cancelOn(ctx context.Context, key reading.Key, direction protoc
 	return found, both, nil
 }
 
-// cancellation returns the call that cancels the unused claims.
+// cancellation returns the call that cancels the unused claims, or as many as one transaction surely holds.
 //
 // SECURITY: it leaves out the others. The contract would cancel a text that a batch of version 1 has paid.
 func cancellation(ctx context.Context, v *reading.View, found []reading.Claim) (step, error) {
@@ -90,6 +91,7 @@ func cancellation(ctx context.Context, v *reading.View, found []reading.Claim) (
 		}
 	}
 	slices.SortFunc(refs, func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) // Numbers cost least in order.
+	refs = refs[:min(len(refs), halfBlock(v).Count(tariff.RunOfNumbers, tariff.Batch))]
 	state, err := v.State(ctx)
-	return step{Call: Call{To: state.Contracts.References, Data: bridge.References.PackCancel(refs, reading.OldBatchesOf(found))}, spareGas: gasPerRun}, err
+	return step{Call: Call{To: state.Contracts.References, Data: bridge.References.PackCancel(refs, reading.OldBatchesOf(found))}, spare: tariff.RunOfNumbers}, err
 }

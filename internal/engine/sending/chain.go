@@ -1,7 +1,6 @@
 package sending
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
@@ -40,8 +40,8 @@ type Chain struct {
 	yielding  *openBatch       // the last that GiveWay covers
 	trouble   error
 	isRefused bool
-	// gasCap falls each time that a node refuses a transaction for its gas.
-	gasCap uint64
+	// shrunk is how often a node has refused a transaction for its gas. Each time halves the batches.
+	shrunk uint
 	// checked is the block at which Check last looked.
 	checked uint64
 
@@ -54,7 +54,7 @@ type Chain struct {
 
 // NewChain returns a chain that ends with the last batch that was stored. The key must be an ordinary account's.
 func (c *Client) NewChain(key reading.Key, side protocol.Side, end reading.LinkHash) *Chain {
-	return &Chain{client: c, ledger: c.Ledgers[side], key: key, end: end, gasCap: maxBatchGas, grown: make(chan struct{}, 1)}
+	return &Chain{client: c, ledger: c.Ledgers[side], key: key, end: end, grown: make(chan struct{}, 1)}
 }
 
 // End returns what the next new batch must follow.
@@ -151,11 +151,12 @@ func (ch *Chain) IsRefused() bool {
 	return ch.isRefused
 }
 
-// mostGas returns what one transaction may have at a block.
-func (ch *Chain) mostGas(at *reading.View) uint64 {
+// room returns what one transaction holds at a block.
+func (ch *Chain) room(at *reading.View) tariff.Tariff {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
-	return min(ch.gasCap, cmp.Or(at.Head.MaxGas, ch.gasCap))
+	room := tariff.At(at.Head)
+	return room.Within(max(room.Most()>>ch.shrunk, leastGasCap))
 }
 
 // Run sends the batches, and sends them again whenever the ledger lacks them, until ctx ends. Call it once.
@@ -185,8 +186,8 @@ func (ch *Chain) Run(ctx context.Context) {
 			ch.mu.Lock()
 			defer ch.mu.Unlock()
 			ch.trouble, ch.isRefused = reading.ReasonOf(err), errors.Is(err, reading.ErrRefused)
-			if ethrpc.IsGasTooHigh(err) {
-				ch.gasCap = max(ch.gasCap/2, leastGasCap)
+			if ethrpc.IsGasTooHigh(err) || errors.Is(err, txmgr.ErrTooMuchGas) {
+				ch.shrunk++
 			}
 		},
 	})

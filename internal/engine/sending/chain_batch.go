@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -20,10 +21,6 @@ import (
 const (
 	// maxLinked is the most orders in a linked batch. Twice as many would save under 2% of the gas.
 	maxLinked = 1_000
-	// gasPerInstant is the most that an instant payment takes: that of an issuer's token, to an account that holds none.
-	gasPerInstant = 45_000
-	// gasPerGroup is the most that another group of numbers takes, and gasPerSkip what it takes besides if it skips some.
-	gasPerGroup, gasPerSkip = 17_000, 23_000
 	// leastGasCap bounds how small a node that lies can make the batches.
 	leastGasCap = 2_000_000
 	// repayWithin is how long a filled lot holds up its chain, for lack of funds or in a pause.
@@ -63,69 +60,75 @@ type LinkedBatch struct {
 }
 
 // fitWithGaps allows for the worst case, in which every other number is left out.
-func fitWithGaps(orders []LinkedOrder, instant bool, mostGas uint64) int {
-	orders = orders[:fitLinked(orders, instant, mostGas)]
-	gas := uint64(protocol.Lanes * gasPerRun)
+func (b LinkedBatch) fitWithGaps(room tariff.Tariff) int {
+	orders := b.Orders[:b.fit(room.Share(1, 2))] // The rest is slack for a ledger whose prices are higher.
+	work := tariff.RunOfNumbers.Times(protocol.Lanes)
 	for i, order := range orders {
-		if gas += gasPerPayment; order.isText() {
-			gas += gasPerText + gasPerRunOfTexts
-		} else {
-			gas += (gasPerGroup + gasPerSkip) / 2
+		if work = work.Plus(b.workOf(order)); !order.isText() && i%2 == 0 {
+			work = work.Plus(tariff.Group, tariff.Skip)
 		}
-		if i > 0 && gas > mostGas*3/4 {
+		if i > 0 && !room.Share(3, 4).Holds(work) {
 			return i
 		}
 	}
 	return len(orders)
 }
 
-func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
-	gas := uint64(protocol.Lanes * gasPerRun)
-	for i, order := range orders {
-		if gas += gasPerPayment; instant {
-			gas += gasPerInstant
-		}
-		if order.isText() {
-			gas += gasPerText + gasPerRunOfTexts
-		}
-		if i == maxLinked || i > 0 && gas > mostGas/2 { // The rest is slack for a ledger whose prices are higher.
+// fit returns how many of the first orders fit some room, if no number is left out.
+func (b LinkedBatch) fit(room tariff.Tariff) int {
+	work := tariff.RunOfNumbers.Times(protocol.Lanes)
+	for i, order := range b.Orders {
+		if work = work.Plus(b.workOf(order)); i == maxLinked || i > 0 && !room.Holds(work) {
 			return i
 		}
 	}
-	return len(orders)
+	return len(b.Orders)
 }
 
-// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all, if Checked.Fit allowed them
-// for a transaction as large.
-func fitting(limits protocol.LaneLimits, orders []LinkedOrder, mostGas uint64) []LinkedOrder {
-	for ; ; orders = orders[:len(orders)/2] {
+// workOf is the most that an order takes, apart from a group of numbers. Each text may be in another lane than the last.
+func (b LinkedBatch) workOf(order LinkedOrder) tariff.Work {
+	work := paymentWork(order.isText(), b.Rows)
+	if order.isText() {
+		work = work.Plus(tariff.RunOfTexts)
+	}
+	if b.Instant {
+		work = work.Plus(tariff.Instant)
+	}
+	return work
+}
+
+// fitting returns the batch's first orders, as many as surely fit some room. That is all, if fitWithGaps allowed them at the same prices.
+func (b LinkedBatch) fitting(limits protocol.LaneLimits, room tariff.Tariff) []LinkedOrder {
+	room = room.Share(7, 8)
+	for orders := b.Orders[:b.fit(room)]; ; orders = orders[:len(orders)/2] {
 		groups, _ := taggedGroupsOf(limits, orders)
-		if gasOfLinked(groups) <= mostGas*3/4 || len(orders) <= 1 {
+		work := workOfGaps(groups)
+		for _, order := range orders {
+			work = work.Plus(b.workOf(order))
+		}
+		if room.Holds(work) || len(orders) <= 1 {
 			return orders
 		}
 	}
 }
 
-// gasOfLinked returns the most gas that a linked batch's groups take. No other transaction uses their series.
-func gasOfLinked(groups []bindings.Group) (gas uint64) {
+// workOfGaps returns the most that it takes to begin a linked batch's groups of numbers. No other transaction uses their series.
+func workOfGaps(groups []bindings.Group) (work tariff.Work) {
 	var next common.Hash
 	for _, group := range groups {
-		count := uint64(len(group.Payments) / protocol.PaymentSize)
 		series, _, isNumbered := protocol.SplitRef(group.FirstRef)
-		previous, _, wasNumbered := protocol.SplitRef(next)
-		switch gas += count * gasPerPayment; {
+		switch previous, _, wasNumbered := protocol.SplitRef(next); {
 		case !isNumbered:
-			gas += gasPerRunOfTexts + count*gasPerText
 		case group.FirstRef == next:
-			gas += gasPerGroup
+			work = work.Plus(tariff.Group)
 		case wasNumbered && series == previous:
-			gas += gasPerGroup + gasPerSkip
+			work = work.Plus(tariff.Group, tariff.Skip)
 		default:
-			gas += gasPerRun
+			work = work.Plus(tariff.RunOfNumbers)
 		}
-		next = protocol.RefPlus(group.FirstRef, count)
+		next = protocol.RefPlus(group.FirstRef, uint64(len(group.Payments)/protocol.PaymentSize))
 	}
-	return gas
+	return work
 }
 
 func (o LinkedOrder) isText() bool { return reading.OwnRef{Hash: o.Ref}.IsText() }
@@ -291,9 +294,9 @@ func (ch *Chain) estimated(ctx context.Context, at *reading.View, b LinkedBatch)
 	if b.Instant { // A group may mix lanes.
 		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
 	}
-	mostGas := ch.mostGas(at)
+	room := ch.room(at)
 	// SECURITY: a part of a lot is another lot, whose mint would go to recipients whom a filler may have paid.
-	b.Orders = wholeLots(fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas))
+	b.Orders = wholeLots(b.fitting(limits, room))
 	orders, texts := ch.unpack(b)
 	found, err := at.LookUpTexts(ctx, texts)
 	if err != nil {
@@ -317,7 +320,7 @@ func (ch *Chain) estimated(ctx context.Context, at *reading.View, b LinkedBatch)
 	}
 	trial := after(last.Hash)
 	gas, err := at.Unpinned.EstimateGas(ctx, ethereum.CallMsg{From: from, To: &trial.To, Value: trial.Value, Data: trial.Data}, at.Head.Hash)
-	return step{Call: after(b.Link.Previous), gas: gas + gas/16 + spareGas}, err
+	return step{Call: after(b.Link.Previous), gas: gas + gas/16 + room.Of(tariff.Spare)}, err
 }
 
 // packTags returns what a link logs for some orders: their tags, and then their tails if any has one.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -27,13 +28,18 @@ type Checked struct {
 	Minimum  protocol.Amount
 	Final    uint64 // the newest block that is final in every lane
 
-	mostGas uint64
+	room tariff.Tariff
 }
 
-// Fit returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
+// Fit returns how many of the first orders one linked batch can hold under this ledger's rules, if their numbers are consecutive in each lane.
 // Whichever of them are left out later, the others still fit one transaction.
 func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
-	return fitWithGaps(orders, instant, c.mostGas)
+	return LinkedBatch{Orders: orders, Instant: instant}.fitWithGaps(c.room)
+}
+
+// FitRows is Fit for the rows of a payroll.
+func (c *Checked) FitRows(orders []LinkedOrder) int {
+	return min(LinkedBatch{Orders: orders, Rows: true}.fitWithGaps(c.room), MaxRows)
 }
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
@@ -53,7 +59,7 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 	}
 	state, _ := at.State(ctx) // DeepestFinal has read it.
 	checked.Limits, checked.Minimum = state.Limits(), protocol.Amount(state.Terms.Minimum.Uint64())
-	checked.mostGas = ch.mostGas(at)
+	checked.room = ch.room(at)
 	texts := map[int]reading.Claim{}
 	for i, order := range orders {
 		if order.Reference != "" {

@@ -13,9 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/enginetest"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -393,7 +395,7 @@ func TestABatchWithManyBadOrdersStillFitsATransaction(t *testing.T) {
 		c.add(chain, 1, 1, false)
 		c.blocks(6)
 		c.expectAllRan(chain, 2)
-		if gas := c.node.mined[0].Gas(); gas > maxBatchGas {
+		if gas := c.node.mined[0].Gas(); gas > params.MaxTxGas-200_000 {
 			c.t.Errorf("it asks for %d gas", gas)
 		}
 		c.expectQueued(protocol.Deposits, protocol.Amount(1+maxLinked-len(c.unpaid[0]))*enginetest.Dollar)
@@ -408,7 +410,7 @@ func TestABatchLeavesOutOnlyItsBadOrdersHoweverMany(t *testing.T) {
 				for i, o := range numbered(side.Outbound(), "gaps", 0, 1_000) {
 					batch.Orders = append(batch.Orders, LinkedOrder{To: []common.Address{o.To, {}}[i%2], Amount: enginetest.Dollar, Ref: o.Ref()})
 				}
-				batch.Orders = batch.Orders[:fitWithGaps(batch.Orders, false, maxBatchGas)]
+				batch.Orders = batch.Orders[:batch.fitWithGaps(tariff.At(ethrpc.Header{}))]
 				c.batches = append(c.batches, batch)
 				chain, _ := c.start()
 				c.blocks(16)

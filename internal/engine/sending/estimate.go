@@ -3,17 +3,16 @@ package sending
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/big"
 	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
-
-// gasPerBatch is about what a batch of texts takes besides its payments.
-const gasPerBatch = 150_000
 
 // Estimate is what many payments would cost and wait for.
 type Estimate struct {
@@ -28,15 +27,34 @@ type Estimate struct {
 // Estimate prices any number of payments with text references, sent in full batches. The error is ErrRefused if the bridge
 // takes no payments in that direction now.
 func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
-	return c.estimate(ctx, direction, amounts, uint64(len(amounts)*(gasPerPayment+gasPerText)+(len(amounts)+MaxBatch-1)/MaxBatch*gasPerBatch))
+	return c.EstimateLike(ctx, Order{Direction: direction}, amounts)
 }
 
-// EstimateRows is Estimate for the rows of a payroll.
-func (c *Client) EstimateRows(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
-	return c.estimate(ctx, direction, amounts, uint64(len(amounts)*(gasPerPayment+gasPerText+gasPerRow)+(len(amounts)+MaxRows-1)/MaxRows*gasPerBatch))
+// BatchSize returns how many orders with text references, and the terms of another, should share a batch at the source's newest block.
+func (c *Client) BatchSize(ctx context.Context, like Order) (int, error) {
+	at, err := c.Source(like.Direction).LookAnyway(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return batchSize(at, like), nil
 }
 
-func (c *Client) estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount, gas uint64) (Estimate, error) {
+func batchSize(at *reading.View, like Order) int {
+	most := MaxBatch
+	if like.IsRow {
+		most = MaxRows
+	}
+	return min(most, halfBlock(at).Count(paymentWork(true, like.IsRow), tariff.Batch))
+}
+
+// halfBlock is the tariff for a transaction whose size is ours to choose. A larger one would have to wait for a block that is nearly empty.
+func halfBlock(at *reading.View) tariff.Tariff {
+	return tariff.At(at.Head).Share(15, 16).Within(cmp.Or(at.Head.MaxGas/2, math.MaxUint64))
+}
+
+// EstimateLike is Estimate for orders with the direction of another, which are a payroll's rows if that is one.
+func (c *Client) EstimateLike(ctx context.Context, like Order, amounts []protocol.Amount) (Estimate, error) {
+	direction := like.Direction
 	if err := reading.CheckDirection(direction); err != nil {
 		return Estimate{}, err
 	}
@@ -55,7 +73,9 @@ func (c *Client) estimate(ctx context.Context, direction protocol.Direction, amo
 		if err != nil {
 			return Estimate{}, found.Source.Named(err)
 		}
-		return found.estimate(amounts, gas, new(big.Int).Add(tip, found.Source.Head.BaseFee)), nil
+		count, size := uint64(len(amounts)), uint64(batchSize(found.Source, like))
+		work := paymentWork(true, like.IsRow).Times(count).Plus(tariff.UsualBatch.Times((count + size - 1) / size))
+		return found.estimate(amounts, tariff.At(found.Source.Head).Of(work), new(big.Int).Add(tip, found.Source.Head.BaseFee)), nil
 	})
 }
 

@@ -196,7 +196,8 @@ func TestTheLargestBatchOfFastRowsFits(t *testing.T) {
 			r.Errorf("one row more gave %v", err)
 		}
 		must.Get(r.SendBatch(r.ctx, alice, orders[1:]))
-		if most, _ := gasOf(orders[0], groupsOf(protocol.DefaultLaneLimits, orders[1:])); r.nodes[1].lastGas > most {
+		estimated, spare := workOf(orders[0], groupsOf(protocol.DefaultLaneLimits, orders[1:]))
+		if most := estimated.Plus(spare).Osaka; r.nodes[1].lastGas > most {
 			r.Errorf("it took %d gas, and was allowed %d", r.nodes[1].lastGas, most)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -111,7 +112,7 @@ func (a Authorization) paidOn(d protocol.Deployment) *big.Int {
 // authorizedStep returns the call that makes one order. A packed one has none, and gets that of its full form.
 func (c *Client) authorizedStep(a Authorization) (next step) {
 	if ReferenceOf(a.Order).IsNumbered() {
-		next.spareGas = gasPerRun
+		next.spare = tariff.RunOfNumbers
 	}
 	authorization := bindings.Authorization{Owner: a.From, ValidBefore: reading.BigOf(a.ValidBefore), Batches: a.Batches, Signature: a.Signature}
 	deposit, fee := a.asDeposit(), reading.BigOf(uint64(a.Fee))

@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/enginetest"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -46,7 +48,7 @@ func (w *live) payLinked(count int, instant bool) {
 	for i, order := range numbered(protocol.Payouts, "linked", 0, uint64(count)) {
 		batch.Orders = append(batch.Orders, LinkedOrder{To: crypto.CreateAddress(enginetest.Creditor, uint64(i)), Amount: enginetest.Dollar, Ref: order.Ref()})
 	}
-	batch.Orders = batch.Orders[:fitWithGaps(batch.Orders, instant, maxBatchGas)]
+	batch.Orders = batch.Orders[:batch.fitWithGaps(tariff.At(ethrpc.Header{}))]
 	ctx, settle := context.WithCancel(w.ctx)
 	defer settle()
 	chain, unpaid := w.NewChain(enginetest.Alice, protocol.Brindle, reading.LinkHash{}), count

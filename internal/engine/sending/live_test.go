@@ -123,6 +123,7 @@ type miner struct {
 	minedAt  time.Time
 	requests int
 	lastGas  uint64 // that the last transaction used
+	lastPeak uint64 // likewise, before refunds
 	onSend   func()
 	// perByte is the gas that a transaction pays for each byte before it runs, as on Arbitrum. Estimates show all but hidden of it.
 	perByte, hidden uint64
@@ -157,13 +158,13 @@ func (m *miner) mine() {
 	}
 	if m.MinePending(m.Tip().Time + 1); len(txs) > 0 {
 		m.Rebuild(txs)
-		m.lastGas = m.Tip().GasUsed
+		m.lastGas, m.lastPeak = m.Tip().GasUsed, m.Tip().PeakGas
 	}
 }
 
 func (m *miner) Send(_ context.Context, tx *types.Transaction) error {
 	defer m.serve()()
-	if tx.Gas() > params.MaxTxGas || tx.Size() > 128<<10 {
+	if tx.Gas() > params.MaxTxGas && !m.Tip().IsAmsterdam || tx.Size() > 128<<10 {
 		return errors.New("transaction gas limit too high")
 	}
 	if m.pool[poolKey{must.Get(types.Sender(types.LatestSigner(m.Rules), tx)), tx.Nonce()}] = tx; m.onSend != nil {

@@ -150,7 +150,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		}
 	}
 	isBatched := make(map[reading.OwnRef]bool, len(offers))
-	for _, orders := range s.client.pack(all.open()) {
+	for _, orders := range pack(at, all.open()) {
 		part, err := all.tryPart(ctx, at, state, orders)
 		if err != nil {
 			return nil, 0, err

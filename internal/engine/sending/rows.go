@@ -17,9 +17,6 @@ import (
 // MaxRows is the most rows of a payroll in one batch.
 const MaxRows = 250
 
-// gasPerRow is the most that a row takes besides its text.
-const gasPerRow = 24_500
-
 // RowPayer is who has paid a payroll's row, and in which block of its source. Both are zero if nobody has.
 // The row stays used if that deposit is refunded.
 type RowPayer struct {

@@ -12,26 +12,14 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
 
-// A transaction of the Sponsor has gas for every order to use all of its share, so that none can make the others fail.
 const (
-	maxSponsored       = 30
-	gasPerSponsored    = 400_000
-	gasAroundSponsored = 70_000
-	maxSignatureBytes  = 2_000
-)
-
-// gasAroundSignedBurns is the most that burnSigned takes apart from its orders, with three lanes that have never been used.
-const gasAroundSignedBurns = 500_000
-
-// These are a little over what a compact order takes, and its fee besides. A mint that is not its own token calls the token for each.
-const (
-	gasPerSignedBurn, gasPerFee         = 20_000, 20_000
-	gasPerIssuersBurn, gasPerIssuersFee = 120_000, 60_000
-	maxCompactGas                       = 14_400_000 // for all the orders of a call
+	maxSponsored      = 30
+	maxSignatureBytes = 2_000
 )
 
 // method is a function of the contracts that takes signed orders.
@@ -68,17 +56,12 @@ func (o *submitted) carrier() carrier {
 	}
 }
 
-// pack divides orders among transactions.
-func (c *Client) pack(orders []*submitted) (parts [][]*submitted) {
-	isOwnToken, filling := c.Deployment.Brindle.Token == c.Deployment.Brindle.Custodian, map[carrier]int{}
+// pack divides orders among transactions. Each has gas for every order to use all of its share, so that none can make the others fail.
+func pack(at *reading.View, orders []*submitted) (parts [][]*submitted) {
+	filling := map[carrier]int{}
 	for _, o := range orders {
-		by, most := o.carrier(), maxSponsored
-		if by.method == byItself {
-			most = 1
-		} else if o.compact != nil {
-			most = min(MaxBatch, int(maxCompactGas/o.compactGas(isOwnToken)))
-		}
-		if i, isBegun := filling[by]; !isBegun || len(parts[i]) >= most {
+		by := o.carrier()
+		if i, isBegun := filling[by]; !isBegun || len(parts[i]) >= o.mostInCall(at) {
 			filling[by], parts = len(parts), append(parts, nil)
 		}
 		parts[filling[by]] = append(parts[filling[by]], o)
@@ -86,32 +69,40 @@ func (c *Client) pack(orders []*submitted) (parts [][]*submitted) {
 	return parts
 }
 
-// compactGas is the same for all the orders of one call.
-func (a Authorization) compactGas(isOwnToken bool) uint64 {
-	burn, fee := uint64(gasPerIssuersBurn), uint64(gasPerIssuersFee)
+// mostInCall is how many orders with its carrier share a transaction.
+func (o *submitted) mostInCall(at *reading.View) int {
+	switch {
+	case o.carrier().method == byItself:
+		return 1
+	case o.compact != nil:
+		return min(MaxBatch, halfBlock(at).Count(o.compactWork(at.Token == at.Custodian), tariff.AroundBurns))
+	}
+	return min(maxSponsored, halfBlock(at).Count(sponsoredWork(maxSignatureBytes), tariff.Spare.Times(2)))
+}
+
+// sponsoredWork is the most that an order which is not compact takes, with so many bytes.
+func sponsoredWork(bytes uint64) tariff.Work {
+	return tariff.Order.Plus(tariff.AroundOrder, tariff.Byte.Times(bytes))
+}
+
+// compactWork is the same for all the orders of one call.
+func (a Authorization) compactWork(isOwnToken bool) tariff.Work {
+	burn, fee := tariff.IssuersBurn, tariff.IssuersBurnFee
 	if isOwnToken {
-		burn, fee = gasPerSignedBurn, gasPerFee
+		burn, fee = tariff.SignedBurn, tariff.BurnFee
 	}
 	if a.FeeTo == (common.Address{}) {
 		return burn
 	}
-	return burn + fee
+	return burn.Plus(fee)
 }
 
-// fittingBlock returns the first of some orders, as many as fit half of a block, and at least one.
-func fittingBlock(v *reading.View, orders []*submitted) []*submitted {
-	gas := uint64(gasAroundSignedBurns)
-	for i, o := range orders {
-		if o.compact == nil {
-			gas += gasPerSponsored + gasAroundSponsored + 16*uint64(len(o.Signature)+len(o.TokenSignature))
-		} else {
-			gas += o.compactGas(v.Token == v.Custodian)
-		}
-		if i > 0 && v.Head.MaxGas != 0 && gas > v.Head.MaxGas/2 {
-			return orders[:i]
-		}
+// fittingBlock returns the first of some orders with one carrier, as many as share a transaction. They may have been packed before a fork.
+func fittingBlock(at *reading.View, orders []*submitted) []*submitted {
+	if len(orders) == 0 {
+		return nil
 	}
-	return orders
+	return orders[:min(len(orders), orders[0].mostInCall(at))]
 }
 
 func (a Authorization) checkForBatch(at *reading.View) error {
@@ -160,27 +151,28 @@ func (c *Client) carrying(at *reading.View, state reading.LedgerState, orders []
 	for _, o := range orders {
 		next.Value.Add(next.Value, state.Fee(o.Amount))
 	}
-	switch first := orders[0]; by {
+	prices := tariff.At(at.Head)
+	switch first, gasEach := orders[0], prices.Of(tariff.Order); by {
 	case byBurnSigned:
 		next.Data = packBurnSigned(state.Limits(), orders)
 	case byBurnPacked:
 		table, packed := packBurns(orders)
 		next.Data = bridge.Minter.PackBurnPacked(first.paidOn(c.Deployment), first.FeeTo, first.Submitter, table, packed, bindings.Link{})
 	case byDepositPacked:
-		next.Data = bridge.Endpoint.PackDepositPacked(first.FeeTo, big.NewInt(gasPerSponsored), packDeposits(orders), bindings.Link{})
+		next.Data = bridge.Endpoint.PackDepositPacked(first.FeeTo, reading.BigOf(gasEach), packDeposits(orders), bindings.Link{})
 	case byItself:
 		next.Data = c.authorizedStep(first.Authorization).Data
 	case bySponsor:
 		calls := make([]bindings.ISponsorOrder, len(orders))
 		for i, o := range orders {
-			calls[i] = bindings.ISponsorOrder{Target: next.To, Fee: state.Fee(o.Amount), Gas: gasPerSponsored, Data: c.authorizedStep(o.Authorization).Data}
+			calls[i] = bindings.ISponsorOrder{Target: next.To, Fee: state.Fee(o.Amount), Gas: uint32(gasEach), Data: c.authorizedStep(o.Authorization).Data}
 		}
 		next.To, next.Data = at.Sponsor, bridge.Sponsor.PackSubmit(calls)
 	}
 	if orders[0].compact != nil {
-		next.spareGas = gasPerRun
+		next.spare = tariff.RunOfNumbers
 	} else {
-		next.runGas = 2*spareGas + uint64(len(orders)*(gasPerSponsored+gasAroundSponsored)+16*len(next.Data))
+		next.runGas = prices.Of(sponsoredWork(0).Times(uint64(len(orders))).Plus(tariff.Spare.Times(2), tariff.Byte.Times(uint64(len(next.Data)))))
 	}
 	return next
 }

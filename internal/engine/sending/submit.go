@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -40,8 +41,23 @@ func (c *Client) SubmitBatch(ctx context.Context, payer reading.Key, orders []Au
 	sortByTurn(valid)
 	var parts sync.WaitGroup
 	room := new(capRoom)
-	for _, part := range c.pack(valid) {
-		parts.Go(func() { (&submission{client: c, payer: payer, orders: part, room: room}).run(ctx) })
+	for _, direction := range protocol.Directions {
+		orders := slices.DeleteFunc(slices.Clone(valid), func(o *submitted) bool { return o.Direction != direction })
+		if len(orders) == 0 {
+			continue
+		}
+		parts.Go(func() {
+			at, err := c.Source(direction).LookAnyway(ctx)
+			if err != nil {
+				for _, o := range orders {
+					o.result.Err = err
+				}
+				return
+			}
+			for _, part := range pack(at, orders) {
+				parts.Go(func() { (&submission{client: c, payer: payer, orders: part, room: room}).run(ctx) })
+			}
+		})
 	}
 	parts.Wait()
 	type name struct {
@@ -162,7 +178,7 @@ func (s *submission) next(ctx context.Context, at *reading.View) (step, error) {
 	carrying := s.client.carrying(at, state, open, open[0].carrier().method)
 	carrying.isFirst = !slices.ContainsFunc(open, func(o *submitted) bool { return o.sends > 0 })
 	if open[0].isTried && open[0].compact != nil && at.Token == at.Custodian { // An estimate would have the nodes recover every signature many times.
-		carrying.runGas = uint64(len(open))*open[0].compactGas(true) + gasAroundSignedBurns
+		carrying.runGas = tariff.At(at.Head).Of(open[0].compactWork(true).Times(uint64(len(open))).Plus(tariff.AroundBurns))
 	}
 	for _, o := range s.orders {
 		o.isTried = false

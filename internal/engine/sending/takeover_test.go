@@ -164,7 +164,8 @@ func TestAfterATakeoverTheLargestBatchesStillFit(t *testing.T) {
 			texts = append(texts, Deposit(common.MaxAddress, protocol.Amount(1+i/5%2*2_000)*enginetest.Dollar, fmt.Sprint(i)))
 		}
 		must.Get(w.SendBatch(w.ctx, enginetest.Alice, texts))
-		if most, _ := gasOf(Order{}, batchOf(texts...).Groups); w.nodes[protocol.Ashgrove].lastGas > most {
+		estimated, spare := workOf(Order{}, batchOf(texts...).Groups)
+		if most := estimated.Plus(spare).Osaka; w.nodes[protocol.Ashgrove].lastGas > most {
 			w.t.Errorf("the texts took %d gas, and at most %d was expected", w.nodes[protocol.Ashgrove].lastGas, most)
 		}
 		var burns []Authorization

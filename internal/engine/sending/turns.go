@@ -136,7 +136,7 @@ func (s *Sponsor) keptPlaces(ctx context.Context, at *reading.View, numbers []Wi
 	if err := tried.admit(ctx, at, state); err != nil {
 		return nil, err
 	}
-	for _, orders := range s.client.pack(tried.open()) {
+	for _, orders := range pack(at, tried.open()) {
 		if _, err := tried.tryPart(ctx, at, state, orders); err != nil {
 			return nil, err
 		}

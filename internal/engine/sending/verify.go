@@ -44,7 +44,7 @@ func (a Authorization) FitsBatch() bool {
 // SponsoredGas is the gas to budget for an order in a batch.
 func (a Authorization) SponsoredGas(isSignedByKey bool) uint64 {
 	if isSignedByKey && a.isCompactable() {
-		return a.compactGas(true)
+		return a.compactWork(true).Osaka
 	}
-	return gasPerSponsored + gasAroundSponsored
+	return sponsoredWork(0).Osaka
 }

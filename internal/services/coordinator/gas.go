@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/protocol"
 )
 
@@ -83,9 +84,7 @@ func (m *gasModel) observe(b batch, needed uint64, now time.Time) {
 
 func (r *Relayer) configuredLimits() limits {
 	l := limitsOf(r.options.Route.Direction.Destination(), r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
-	if l.blockGas = r.head.MaxGas; r.head.IsAmsterdam {
-		l.newSlotGas = amsterdamSlotGas
-	}
+	l.blockGas, l.tariff = r.head.MaxGas, tariff.At(r.head)
 	return l
 }
 
@@ -103,8 +102,8 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	}
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
 	checkpointSize := uint64(r.status.CheckpointSize)
-	if blockGas := r.head.MaxGas; blockGas > 0 { // No fee gets a larger batch included. The limit can sink a little with each block.
-		preferred = min(preferred, blockGas-blockGas/128, p.limits.room(f, checkpointSize))
+	if r.head.MaxGas > 0 { // No fee gets a larger batch included.
+		preferred = min(preferred, tariff.InBlock(r.head), p.limits.room(f, checkpointSize))
 	}
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.

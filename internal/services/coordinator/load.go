@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/protocol"
 )
 
@@ -29,9 +30,6 @@ const (
 	listLotGas, takeFillGas = 1_500, 16_000
 	// The Forwarder is paid once, and logs each onward burn. It records each piece of a segment as a parcel.
 	forwarderGas, holdGas, parcelGas = 20_000, 650, 34_000
-	// amsterdamSlotGas is what that fork adds to the price of a new storage slot. Anyone can make every entry a parcel, so it
-	// must not be left for gasModel to learn as the price of an entry.
-	amsterdamSlotGas = 100_000
 )
 
 // expiryMargin is how many seconds late a batch can be included, and still have the gas to refund what has expired by then.
@@ -45,7 +43,7 @@ type limits struct {
 	gasPerEntry           uint64 // of a mint or a payout whose price is not known
 	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
 	payoutGas             uint64
-	newSlotGas            uint64
+	tariff                tariff.Tariff
 	blockGas              uint64 // zero if a block has no limit
 	ignoresPrices         bool
 }
@@ -80,10 +78,9 @@ func newLoad(limits limits, time uint64) *load {
 	return &load{limits: limits, time: time, latestDeadline: math.MaxUint64, execution: limits.fixedGas, rows: map[common.Address]bool{}}
 }
 
-// gas is at least EIP-7623's floor.
+// gas is at least the ledger's floor.
 func (l *load) gas() uint64 {
-	const floorPerByte = params.TxCostFloorPerToken * params.TxTokenPerNonZeroByte
-	return max(l.execution+l.bytes*params.TxDataNonZeroGasEIP2028, params.TxGas+(l.fixedBytes+l.bytes)*floorPerByte)
+	return max(l.execution+l.bytes*params.TxDataNonZeroGasEIP2028, l.tariff.Floor(l.fixedBytes+l.bytes))
 }
 
 // add consumes a lane's next entry, and carries some more as proof. It changes nothing and returns false if they do not fit.
@@ -150,8 +147,10 @@ func (l *load) openPiece(lane int, entry *heldEntry) (gas uint64) {
 	case entry.Kind == protocol.FastDeposit:
 		gas = takeFillGas
 	case entry.Kind == protocol.OnwardBurn:
-		if gas = parcelGas + l.newSlotGas; !l.paysForwarder {
-			gas, l.paysForwarder = gas+forwarderGas+l.gasPerEntry+l.newSlotGas, true
+		// Anyone can make every entry a parcel, so its new slot must not be left for gasModel to learn as the price of an entry.
+		newSlotGas := l.tariff.Of(tariff.Work{Amsterdam: 2_000, Slots: 1})
+		if gas = parcelGas + newSlotGas; !l.paysForwarder {
+			gas, l.paysForwarder = gas+forwarderGas+l.gasPerEntry+newSlotGas, true
 		}
 	}
 	return gas

@@ -1,7 +1,6 @@
 package filler
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/protocol"
 )
 
@@ -67,8 +67,8 @@ func (f *Filler) facts(now time.Time) facts {
 	return facts{
 		height: f.home.head.Number, time: max(f.dest.head.Time, uint64(now.Unix())) + sendSeconds,
 		atRisk: f.exposure(), tokens: tokens - min(tokens, spent),
-		room: f.account.room(), maxGas: min(f.Config.MaxTxGas, f.account.sender.MaxGas(), cmp.Or(f.dest.head.MaxGas, f.Config.MaxTxGas)),
-		gasPrice: f.account.gasPrice(f.dest.head), gas: usualGas(f.dest.head.IsAmsterdam),
+		room: f.account.room(), maxGas: min(f.Config.MaxTxGas, f.account.sender.MaxGas(), tariff.InBlock(f.dest.head)),
+		gasPrice: f.account.gasPrice(f.dest.head), gas: usualGas(tariff.At(f.dest.head)),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/protocol"
 )
 
@@ -98,12 +99,8 @@ type facts struct {
 // gasModel predicts what fills take. The nodes' estimates correct it, since it depends on the token and on who is a new holder.
 type gasModel struct{ call, lot, payment uint64 }
 
-// usualGas is for returning holders of the bridge's own token.
-func usualGas(isAmsterdam bool) gasModel {
-	if isAmsterdam {
-		return gasModel{call: 47_000, lot: 117_000, payment: 16_000}
-	}
-	return gasModel{call: 45_000, lot: 29_000, payment: 9_000}
+func usualGas(prices tariff.Tariff) gasModel {
+	return gasModel{prices.Of(tariff.FillCall), prices.Of(tariff.FillLot), prices.Of(tariff.FillPayment)}
 }
 
 func (g gasModel) of(l *lot) uint64 { return g.lot + g.payment*uint64(len(l.payments)) }

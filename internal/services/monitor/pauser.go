@@ -17,13 +17,14 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/keys"
 )
 
 const (
 	// FallbackPauseGas is the pause's gas limit when no node has given a usable estimate. Unused gas is not charged.
-	FallbackPauseGas = 500_000
+	FallbackPauseGas = tariff.Pause
 	// maxPauseGas bounds an estimate, so that a node's absurd answer does not make the pause too large for a block.
 	maxPauseGas = params.MaxTxGas / 2
 

@@ -279,6 +279,7 @@ func TestAQuorumReplacesEitherRole(t *testing.T) {
 // A stolen admin fills the schedule after the gas has been estimated for one change.
 func TestAFloodCannotRunACancellationOrAnAcceptanceOutOfGas(t *testing.T) {
 	w := newWorld(t, audittest.New(t))
+	w.Ashgrove.Rules.AmsterdamTime = new(w.Ashgrove.Tip().Time + 1) // Every write costs more than under Osaka.
 	w.ends = w.ends[:1]
 	p := w.replacement(Admin, time.Hour)
 	w.carryOut(theGuardian, p.Propose(w.ends, w.endorse(p, 0, 1, 2)))

@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/service"
 )
@@ -21,8 +22,6 @@ const (
 	lifetimeSecs = 15 * 60
 	// maxNonces is how many nonces a command tries, while its transactions revert or others of its key take their place.
 	maxNonces = 8
-	// spareGas covers a state that is costlier than the one which a lagging node estimates.
-	spareGas = 50_000
 )
 
 var errHistoryMoved = errors.New("since this was planned, another command has run, or a reorg has dropped an earlier one")
@@ -109,7 +108,7 @@ func (s *sender) job(tx *pendingTx) txmgr.Job {
 			if tx.isPause() && !tx.holder.IsExecutor && tx.lostNonces > 0 {
 				data = tx.calls[0].pauseAgain
 			}
-			return txmgr.Call{To: to, Data: data, AccessList: tx.mark, SpareGas: spareGas + tx.minGas()}, nil
+			return txmgr.Call{To: to, Data: data, AccessList: tx.mark, SpareGas: tariff.At(head).Of(tariff.Spare) + tx.minGas()}, nil
 		},
 		Trouble: func(why error) {
 			if _, isBlocked := errors.AsType[*txmgr.BlockedError](why); isBlocked { // The operator can act on this, so it is said at once.

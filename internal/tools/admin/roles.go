@@ -10,16 +10,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 )
 
 // minThreshold is the least threshold that Governance accepts.
 const minThreshold = 3
 
-// clearScheduleGas is enough to cancel a full schedule.
+// clearScheduleGas is enough to cancel a full schedule under any rules, since a Safe may run the call after a fork.
 //
 // SECURITY: a stolen admin can fill the schedule after a transaction's gas was estimated. With the estimate alone, it
 // could make every cancelAll, and every acceptance of a new admin, run out of gas.
-const clearScheduleGas = 3_000_000
+var clearScheduleGas = max(tariff.ClearSchedule.Osaka, tariff.ClearSchedule.Amsterdam)
 
 // maxCoordinators is the most that a Slot lists.
 const maxCoordinators = 8

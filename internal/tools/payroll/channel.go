@@ -54,9 +54,12 @@ func (direct) announce([]*Row) {}
 func (direct) refused(row *Row, why string) { row.giveUp(why) }
 
 func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
-	size := client.MaxBatch
-	if len(rows) > 0 && rows[0].order(direction).IsRow {
-		size = sending.MaxRows
+	if len(rows) == 0 {
+		return nil
+	}
+	size, err := d.bridge.BatchSize(ctx, rows[0].order(direction))
+	if err != nil {
+		return err
 	}
 	if len(rows) > size { // Each batch is judged without the others.
 		if err := d.admit(ctx, direction, rows, 0); err != nil {

@@ -141,7 +141,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	for i, row := range pending {
 		amounts[i] = row.order(r.Payer.Direction).Debit()
 	}
-	cost, err := r.Bridge.Estimate(ctx, r.Payer.Direction, amounts)
+	cost, err := r.Bridge.EstimateLike(ctx, pending[0].order(r.Payer.Direction), amounts)
 	r.Cost = &cost
 	return r, err
 }

@@ -132,7 +132,7 @@ func TestABatchOfOrdersGoesInPartsWhereBlocksAreSmall(t *testing.T) {
 
 func TestAnOrderSaysSoWhileNoNodeTakesItsTransaction(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.LimitGas(protocol.Brindle, 100_000)
+		w.LimitGas(protocol.Brindle, 50_000) // That is less than its estimate.
 		w.start("a")
 		ids := w.accept(w.burn(alice, 1))
 		w.await(time.Minute, payments.Sending, "cannot_send", ids...)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -103,10 +104,10 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	}
 	flying := q.followers[q.queue].inFlight()
 	head := q.tracker.Head(q.queue.Source())
-	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.pacedFor(head.MaxGas, blockTime).isBusy(flying, blockTime) {
+	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.pacedFor(head, blockTime).isBusy(flying, blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
-	room := q.ration.room(head, q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, q.gas, flying.payments)
+	room := q.ration.room(head, q.options.Client.Ledgers[q.queue.Source()].MaxFeeGwei, tariff.At(head).Of(q.work), flying.payments)
 	if room == 0 && q.isCutOff(q.queue.Source()) {
 		return q.setWaiting(ctx, forNodes)
 	} else if room == 0 {
@@ -169,7 +170,7 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	q.take(term, false, sealed...)
 	q.countShares(sealed, allowed)
 	for _, b := range sealed {
-		q.ration.spend(len(b.Members), q.gas)
+		q.ration.spend(len(b.Members), tariff.At(q.tracker.Head(q.queue.Source())).Of(q.work))
 	}
 	q.screen.forget(plan)
 	q.metrics.noteSealed(q.queue, plan, time.Since(began))
@@ -200,7 +201,7 @@ func (q *sealer) noteFitness(asked round) {
 func (q *sealer) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
 	newest, blockTime := q.tracker.Pace(q.queue.Source())
 	q.heldSince = cmp.Or(q.heldSince, now)
-	cutOff := q.pacedFor(q.tracker.Head(q.queue.Source()).MaxGas, blockTime).cutOff(now, newest, blockTime)
+	cutOff := q.pacedFor(q.tracker.Head(q.queue.Source()), blockTime).cutOff(now, newest, blockTime)
 	isEarly := q.screening == nil && !q.heldSince.Before(cutOff)
 	switch {
 	case q.fresh == nil:

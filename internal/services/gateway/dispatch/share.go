@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -23,22 +25,19 @@ type sharedBatch struct {
 	gas   map[string]int64 // by account
 }
 
-// About so much gas is used by a batch besides its payments, and by a reference that is a text.
-const gasOfBatch, gasOfText = 150_000, 27_000
-
 // gasOf estimates a payment's gas. Small blocks make for short batches, so it has more of its batch's to bear.
-func (p packing) gasOf(one *store.Payment, blockGas uint64) int64 {
+func (p packing) gasOf(one *store.Payment, head ethrpc.Header) int64 {
 	const reservedEach = 30_000
-	gas := int64(p.gas + gasOfBatch/max(min(uint64(p.full), blockGas/reservedEach), 1))
+	prices, work := tariff.At(head), p.work
 	switch r := one.Request; {
 	case r.Order != nil && r.ContractAccount:
-		return max(gas, int64(r.Order.SponsoredGas(false)))
+		return int64(prices.Of(tariff.Order.Plus(tariff.AroundOrder)))
 	case r.Row:
-		return gas + 2*gasOfText
+		work = work.Plus(tariff.Text, tariff.Row)
 	case r.LedgerReference != "":
-		return gas + gasOfText
+		work = work.Plus(tariff.Text)
 	}
-	return gas
+	return int64(prices.Of(work) + prices.Of(tariff.UsualBatch)/max(min(uint64(p.full), head.MaxGas/reservedEach), 1))
 }
 
 // roomOf is the gas that may be in flight. Where blocks are quick, the news of one takes about as long as the next.
@@ -50,12 +49,12 @@ func roomOf(blockGas uint64, blockTime time.Duration) int64 {
 // withinShares drops the payments that must wait for their account's earlier ones. It reports whether those behind the last may go too.
 func (q *sealer) withinShares(queued []store.Payment) (_ []store.Payment, mayGoOn bool) {
 	side := q.queue.Source()
-	blockGas := q.tracker.Head(side).MaxGas
-	if !q.term.HasAccounts() || blockGas == 0 {
+	head := q.tracker.Head(side)
+	if !q.term.HasAccounts() || head.MaxGas == 0 {
 		return queued, true
 	}
 	_, blockTime := q.tracker.Pace(side)
-	return admit(queued, q.inFlightByAccount(), roomOf(blockGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, blockGas) })
+	return admit(queued, q.inFlightByAccount(), roomOf(head.MaxGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, head) })
 }
 
 // admit takes payments that are in turn, and adds their gas to what their accounts have in flight. An account that has none may always send one.
@@ -104,7 +103,7 @@ func (q *sealer) countShares(sealed []store.Batch, of []store.Payment) {
 	if !q.term.HasAccounts() {
 		return
 	}
-	s, blockGas, bySeq := &q.shares[q.queue.Source()], q.tracker.Head(q.queue.Source()).MaxGas, make(map[int64]*store.Payment, len(of))
+	s, head, bySeq := &q.shares[q.queue.Source()], q.tracker.Head(q.queue.Source()), make(map[int64]*store.Payment, len(of))
 	for i := range of {
 		bySeq[of[i].Seq] = &of[i]
 	}
@@ -114,7 +113,7 @@ func (q *sealer) countShares(sealed []store.Batch, of []store.Payment) {
 		one := sharedBatch{b.Queue, map[string]int64{}}
 		for i := range b.Members {
 			if p := bySeq[b.Members[i].Seq]; p != nil {
-				one.gas[p.Account] += q.gasOf(p, blockGas)
+				one.gas[p.Account] += q.gasOf(p, head)
 			}
 		}
 		if s.flying == nil {

@@ -4,23 +4,25 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
 // packing is how a queue's payments are gathered.
 type packing struct {
 	full   int           // so many are sealed at once
-	gas    uint64        // about what one of the cheapest kind takes
+	work   tariff.Work   // about what one of the cheapest kind takes
 	page   int           // the most in one plan
 	linger time.Duration // how long fewer wait for company, unless blocks are slow and regular
 }
 
 var packings = [len(store.Queues)]packing{
-	store.Deposits:          {1_000, 1_200, 4_000, 400 * time.Millisecond},
-	store.Burns:             {1_000, 1_200, 4_000, 400 * time.Millisecond},
-	store.Instant:           {1_000, 8_000, 4_000, 100 * time.Millisecond},
-	store.SponsoredDeposits: {30, 55_000, 240, 400 * time.Millisecond},
-	store.SponsoredBurns:    {client.MaxBatch, 13_000, 4 * client.MaxBatch, 400 * time.Millisecond},
+	store.Deposits:          {1_000, tariff.UsualPayment, 4_000, 400 * time.Millisecond},
+	store.Burns:             {1_000, tariff.UsualPayment, 4_000, 400 * time.Millisecond},
+	store.Instant:           {1_000, tariff.UsualInstant, 4_000, 100 * time.Millisecond},
+	store.SponsoredDeposits: {30, tariff.UsualSignedDeposit, 240, 400 * time.Millisecond},
+	store.SponsoredBurns:    {client.MaxBatch, tariff.UsualSignedBurn, 4 * client.MaxBatch, 400 * time.Millisecond},
 }
 
 // Blocks are worth timing between these. Longer gaps are those of a ledger without a schedule.
@@ -35,9 +37,9 @@ var leads = [...]time.Duration{1500 * time.Millisecond, 600 * time.Millisecond}
 
 // pacedFor lengthens the linger where short batches would take over half of a ledger's gas. They would fill a small block long before
 // it is made, and all payments after them would miss it.
-func (p packing) pacedFor(blockGas uint64, blockTime time.Duration) packing {
-	if blockGas > 0 {
-		p.linger = max(p.linger, min(blockTime, maxTimedBlock)/time.Duration(max(blockGas/2/gasOfBatch, 1)))
+func (p packing) pacedFor(head ethrpc.Header, blockTime time.Duration) packing {
+	if head.MaxGas > 0 {
+		p.linger = max(p.linger, min(blockTime, maxTimedBlock)/time.Duration(max(head.MaxGas/2/tariff.At(head).Of(tariff.UsualBatch), 1)))
 	}
 	return p
 }

@@ -23,7 +23,7 @@ func TestOnlyGasLimitsWhatIsSealedForALedgerThatKeepsUp(t *testing.T) {
 		{store.SponsoredDeposits, flight{120, 3_600, 2 * blockTime}, true},
 		{store.SponsoredDeposits, flight{3, 90, time.Hour}, false},
 	} {
-		room := new(ration).room(ethrpc.Header{Number: 1, MaxGas: gas, BaseFee: common.Big1}, 500, packings[c.queue].gas, c.flying.payments)
+		room := new(ration).room(ethrpc.Header{Number: 1, MaxGas: gas, BaseFee: common.Big1}, 500, packings[c.queue].work.Osaka, c.flying.payments)
 		if (packings[c.queue].isBusy(c.flying, blockTime) || room == 0) != c.isBusy {
 			t.Errorf("%s with %+v in flight: busy is not %v", c.queue, c.flying, c.isBusy)
 		}
@@ -42,7 +42,7 @@ func TestShortBatchesLeaveHalfOfABlockWhoseTimeIsNotKnown(t *testing.T) {
 		{0, 0, 400 * time.Millisecond},
 	} {
 		now := time.Unix(1_800_000_000, 0)
-		if got := now.Sub(packings[store.Deposits].pacedFor(c.blockGas, c.blockTime).cutOff(now, now, c.blockTime)); got != c.want {
+		if got := now.Sub(packings[store.Deposits].pacedFor(ethrpc.Header{MaxGas: c.blockGas}, c.blockTime).cutOff(now, now, c.blockTime)); got != c.want {
 			t.Errorf("blocks of %d gas, %s apart: a short batch waits %s, want %s", c.blockGas, c.blockTime, got, c.want)
 		}
 	}

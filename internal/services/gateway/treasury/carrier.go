@@ -130,8 +130,8 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		}
 		for len(rest) > 0 {
 			size, link := checked.Fit(payable, options.Instant), c.newLink(previous)
-			if of.terms.AreRows { // Each takes about twice the gas of a text.
-				size = min(max(checked.Fit(slices.Repeat(payable[:size], 2), false)/2, 1), sending.MaxRows)
+			if of.terms.AreRows {
+				size = checked.FitRows(payable)
 			}
 			plan.Batches = append(plan.Batches, store.Batch{Queue: queue, Terms: of.terms, Link: link, After: checked.Final, Members: rest[:size:size]})
 			previous, payable, rest = link.Hash(), payable[size:], rest[size:]
