@@ -39,16 +39,22 @@ type Lot struct {
 	Sender   common.Address
 	Deadline uint64
 	First    uint64 // the number of its first entry
+	// OddKind is the kind in the lot's terms XOR Deposit, so it is zero in every lot that a Vault makes.
+	// SECURITY: the Minter takes any kind there, and a reader that lost it could not read a forged delivery.
+	OddKind Kind
 }
 
 // ParseLot decodes a lot from its terms and its ID.
 func ParseLot(terms, id common.Hash) Lot {
-	return Lot{id, common.Address(terms[1:]), Uint40(terms[1+common.AddressLength:]), uint64(terms[HeaderSize])<<40 | Uint40(terms[HeaderSize+1:])}
+	return Lot{
+		ID: id, Sender: common.Address(terms[1:]), Deadline: Uint40(terms[1+common.AddressLength:]),
+		First: uint64(terms[HeaderSize])<<40 | Uint40(terms[HeaderSize+1:]), OddKind: Kind(terms[0]) ^ Deposit,
+	}
 }
 
 // Terms returns the header that a plain deposit would have had, and then the number of the first entry.
 func (l Lot) Terms() common.Hash {
-	plain := Entry{Kind: Deposit, Sender: l.Sender, Detail: l.Deadline}
+	plain := Entry{Kind: Deposit ^ l.OddKind, Sender: l.Sender, Detail: l.Deadline}
 	return common.Hash(append(plain.AppendHeader(nil), word(l.First)[HeaderSize:]...))
 }
 

@@ -21,6 +21,7 @@ const (
 )
 
 // withLot is added to the kind of a header, which is then that of the lot's terms, and is followed by its ID and first number.
+// The lot's OddKind is the byte above that kind.
 // withMore is added to an outcome that is followed by a second byte of flags, and their fields.
 const withLot, withMore = 1 << 6, 1 << 6
 
@@ -48,7 +49,8 @@ func (e *entry) pack(body []byte, before *entry) []byte {
 	lot, hasLot := e.Lot()
 	if _, hadLot := before.Lot(); has(hasHeader, !e.SameHeader(before.Entry) || hasLot != hadLot) { // A void entry may lack its neighbour's lot.
 		if hasLot {
-			body = binary.AppendUvarint(append(append(body, lot.Sender[:]...), byte(e.Kind)+withLot), lot.Deadline)
+			body = binary.AppendUvarint(append(body, lot.Sender[:]...), uint64(e.Kind)+withLot+uint64(lot.OddKind)<<8)
+			body = binary.AppendUvarint(body, lot.Deadline)
 			body = binary.AppendUvarint(append(body, lot.ID[:]...), lot.First)
 		} else {
 			body = binary.AppendUvarint(binary.AppendUvarint(append(body, e.Sender[:]...), uint64(e.Kind)), e.Detail)
@@ -109,8 +111,9 @@ func (e *entry) unpack(r *unpacker) {
 	if has(hasHeader) {
 		e.Entry = e.Bare()
 		r.fill(e.Sender[:])
-		if e.Kind, e.Detail = protocol.Kind(r.number()), r.number(); e.Kind >= withLot {
-			lot := protocol.Lot{Sender: e.Sender, Deadline: e.Detail}
+		kinds := r.number()
+		if e.Kind, e.Detail = protocol.Kind(kinds), r.number(); e.Kind >= withLot {
+			lot := protocol.Lot{Sender: e.Sender, Deadline: e.Detail, OddKind: protocol.Kind(kinds >> 8)}
 			r.fill(lot.ID[:])
 			lot.First = r.number()
 			e.Entry = lot.Entry(e.Recipient, e.Amount)

@@ -69,7 +69,7 @@ func TestRunsGiveBackEveryFieldOfEveryEntry(t *testing.T) {
 			func() { e.Entry = protocol.Entry{Kind: protocol.Kind(number() % withLot)} },
 			func() { e.Entry = protocol.Entry{Sender: address()} }, func() { e.Entry = protocol.Entry{Detail: number()} }, func() { e.Entry = e.Bare() },
 			func() {
-				e.Entry = protocol.Lot{ID: e.Ref, Sender: common.Address{1}, Deadline: number(), First: number()}.Entry(e.Recipient, e.Amount)
+				e.Entry = protocol.Lot{ID: e.Ref, Sender: common.Address{1}, Deadline: number(), First: number(), OddKind: protocol.Kind(number())}.Entry(e.Recipient, e.Amount)
 			},
 			func() { e.Offer = protocol.Offer{FeeBps: uint16(number()), FillBy: number()} }, func() { e.Fee.Amount = protocol.Amount(number()) },
 			func() { e.Fee.Recipient = address() }, func() { e.takers.Filler = address() }, func() { e.takers.ForwardBy = number() },
