@@ -85,8 +85,8 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrDecided: payments.AlreadyDecided, store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOtherReplica: payments.Unavailable, store.ErrOldKeysUnread: payments.Unavailable, store.ErrUnindexed: payments.Unavailable, store.ErrLossUnread: payments.Unavailable,
-		store.ErrRefusalPending: payments.RefusalPending,
-		store.ErrUnknown:        payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
+		store.ErrRefusalPending: payments.RefusalPending, store.ErrBehind: payments.QueueFull,
+		store.ErrUnknown: payments.PaymentUnknown, store.ErrLost: payments.PaymentUnknown, store.ErrLimitsClosed: payments.Unavailable, store.ErrManyRefusals: payments.QueueFull,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -41,7 +41,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, ErrManyRefusals, ErrRefusalPending, the submission's Refusal or a *RefusedError. No payment has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread, ErrBehind, ErrManyRefusals, ErrRefusalPending, the submission's Refusal or a *RefusedError. No payment has been stored for it.
 	Err error
 }
 
@@ -141,7 +141,9 @@ func (s *Store) attempt(ctx context.Context, candidates []*candidate) error {
 		return err
 	}
 	raise(&s.receipt, signed.receipt.version)
-	s.arrived.Add(int64(len(d.newcomers) + len(d.refused)))
+	if len(d.newcomers)+len(d.refused) > 0 {
+		s.hasArrivals.Store(true)
+	}
 	d.date()
 	for c, place := range d.shown {
 		c.answer.Payment = signed.presentNew(d.newcomers[place].Payment)
@@ -182,6 +184,8 @@ func (t *session) decide(c *candidate, d *decision) error {
 		if len(d.losses) > 0 && !c.IsRefill { // SECURITY: even a refusal could be for a key that another route has paid.
 			c.answer.Err = ErrLossUnread
 			return nil
+		} else if d.isBehind && !c.IsRefill {
+			c.Refusal = cmp.Or(c.Refusal, ErrBehind)
 		}
 	}
 	if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {

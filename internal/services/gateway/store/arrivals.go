@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"trestle.example/trestle/internal/services/gateway/payment"
 )
 
 // Accept takes no lock, so it can give a payment neither a Seq nor a slot. It stores a group of payments as one arrival.
-// Every write that holds the route's lock begins by taking the arrivals into the queue, and so sees all that was acknowledged before it.
+// Every write that holds the route's lock begins by taking some arrivals into the queue.
 
 // arrivalsMigration adds the arrivals, and a hold on each claim that one of them has. No index has an arrival yet, so
 // gateway_announced has a second record of each, with the postings of its keys.
@@ -32,7 +33,8 @@ ALTER TABLE gateway_holds SET (vacuum_truncate = false)`,
 }
 
 const (
-	isPending = "number >= (SELECT arrivals FROM gateway_state ORDER BY version DESC LIMIT 1)"
+	isPending       = "number >= (SELECT arrivals FROM gateway_state ORDER BY version DESC LIMIT 1)"
+	pendingArrivals = "gateway_arrivals WHERE " + isPending
 	// ofRefusals is the bit of an arrival's queues that stands for refused keys.
 	ofRefusals = 1 << len(Queues)
 	ofAnything = -1
@@ -93,7 +95,7 @@ func (t *session) saveArrival(a *arrival) {
 		int64(a.token), queues, encodeRow(arrivalFormat, a), a.created)
 }
 
-func (t *session) queueArrivals(found *[]arrival, and string, args ...any) {
+func (t *session) queueArrivals(found *[]arrival, from string, args ...any) {
 	t.queue(func(rows scanner) error {
 		var a arrival
 		var body []byte
@@ -104,7 +106,7 @@ func (t *session) queueArrivals(found *[]arrival, and string, args ...any) {
 		a.date()
 		*found = append(*found, a)
 		return err
-	}, "SELECT number, token, created, body FROM gateway_arrivals WHERE "+isPending+and+" ORDER BY number", args...)
+	}, "SELECT number, token, created, body"+from, args...)
 }
 
 // newcomers returns the payments of the pending arrivals that have some tokens.
@@ -113,7 +115,7 @@ func (t *session) newcomers(tokens []int64) (all []newcomer, _ error) {
 		return nil, nil
 	}
 	var found []arrival
-	t.queueArrivals(&found, " AND token + 0 = ANY($1)", tokens)
+	t.queueArrivals(&found, " FROM "+pendingArrivals+" AND token + 0 = ANY($1) ORDER BY number", tokens)
 	err := t.flush()
 	for _, a := range found {
 		all = append(all, a.newcomers...)
@@ -124,32 +126,75 @@ func (t *session) newcomers(tokens []int64) (all []newcomer, _ error) {
 	return all, err
 }
 
-// pending is what a write finds to take in.
+// pending is the arrivals that a transaction finds.
 type pending struct {
-	arrivals []arrival
-	// announced is read first, so each of its tokens is an arrival's.
-	announced map[int64]bool
+	// first are those of one step.
+	first []arrival
+	// announced is read first, so each is among all.
+	announced, all map[arrivalKey]bool
+}
+
+type arrivalKey struct{ number, token int64 }
+
+var firstArrivals = oneStep(pendingArrivals, "number, token")
+
+func (t *session) queueFirstArrivals(found *pending) {
+	t.queueArrivals(&found.first, firstArrivals)
+	found.all = t.queueArrivalKeys(pendingArrivals)
+}
+
+func (t *session) queueArrivalKeys(tableWhere string) map[arrivalKey]bool {
+	found := map[arrivalKey]bool{}
+	t.queue(func(rows scanner) error {
+		var key arrivalKey
+		err := rows.Scan(&key.number, &key.token)
+		found[key] = true
+		return err
+	}, "SELECT number, token FROM "+tableWhere)
+	return found
+}
+
+// left returns the numbers of those that are not among the first, in order.
+func (p pending) left() []int64 {
+	left := maps.Clone(p.all)
+	for _, a := range p.first {
+		delete(left, arrivalKey{a.number, int64(a.token)})
+	}
+	return slices.Sorted(slices.Values(mapped(slices.Collect(maps.Keys(left)), func(key arrivalKey) int64 { return key.number })))
+}
+
+// check fails if one that is announced is missing.
+func (p pending) check() error {
+	isStored := map[int64]bool{}
+	for key := range p.all {
+		isStored[key.token] = true
+	}
+	for key := range p.announced {
+		if !isStored[key.token] {
+			return errArrivalMissing
+		}
+	}
+	return nil
 }
 
 var errArrivalMissing = fmt.Errorf("%w: some payments that were acknowledged are missing", errCorrupt)
 
-// queuePending asks for all arrivals, and for the page that their payments will join.
+// queuePending asks for what takeIn needs, which includes the page that the payments will join.
 func (t *session) queuePending(found *pending) {
-	found.announced = map[int64]bool{}
-	t.queueSet(found.announced, "SELECT token FROM gateway_announced WHERE "+isPending)
-	t.queueArrivals(&found.arrivals, "")
-	t.queuePages(new([]*page), "number >= 0 AND EXISTS (SELECT 1 FROM gateway_arrivals WHERE "+isPending+") ORDER BY number DESC LIMIT 1")
+	found.announced = t.queueArrivalKeys("gateway_announced WHERE " + isPending)
+	t.queueFirstArrivals(found)
+	t.queuePages(new([]*page), "number >= 0 AND EXISTS (SELECT 1 FROM "+pendingArrivals+") ORDER BY number DESC LIMIT 1")
 }
 
-// takeIn moves what queuePending has read into the queue.
+// takeIn moves the first arrivals into the queue.
 func (t *session) takeIn(found pending) error {
-	arrivals := found.arrivals
-	for _, a := range arrivals {
-		delete(found.announced, int64(a.token))
+	if err := found.check(); err != nil && t.state.Stale == "" {
+		return err
 	}
-	if len(found.announced) > 0 && t.state.Stale == "" {
-		return errArrivalMissing
+	if t.leftPending = found.left(); len(t.leftPending) > 0 {
+		t.oldestRunning = min(t.oldestRunning, t.leftPending[0])
 	}
+	arrivals := found.first
 	if len(arrivals) == 0 {
 		return nil
 	}
@@ -213,16 +258,16 @@ type entry struct {
 
 func (p Payment) mark() mark { return mark{p.Seq, p.Created.UnixMicro() + p.lag, p.stamp} }
 
-// catchUp takes the arrivals in.
+// catchUp takes in the arrivals that were acknowledged before the call.
 func (s *Store) catchUp(ctx context.Context) error {
 	return s.write(ctx, func(*session) error { return nil })
 }
 
-// readCaughtUp is read, of a queue that has all that was acknowledged for some queues before the call.
+// readCaughtUp is read, after a call of catchUp if some queues have arrivals.
 func (s *Store) readCaughtUp(ctx context.Context, queues int64, catchUp func(context.Context) error, do func(*session) error) error {
 	var isBehind bool
 	err := s.readAfter(ctx, func(t *session) {
-		t.queue(func(scanner) error { isBehind = true; return nil }, "SELECT 1 FROM gateway_arrivals WHERE "+isPending+" AND queues & $1 <> 0 LIMIT 1", queues)
+		t.queue(func(scanner) error { isBehind = true; return nil }, "SELECT 1 FROM "+pendingArrivals+" AND queues & $1 <> 0 LIMIT 1", queues)
 	}, func(t *session) error {
 		if isBehind {
 			return nil

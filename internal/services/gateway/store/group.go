@@ -19,8 +19,6 @@ const (
 	groupEvery = 15 * time.Millisecond
 	// groupsAtOnce lets commits overlap while the database is far away or its disk is slow.
 	groupsAtOnce = 4
-	// mostArrived bounds what one write has to take in from each replica.
-	mostArrived = 16 * fullGroup
 	// mostAttempts is far more than races take, since each that is lost shows the next attempt its winner.
 	mostAttempts = 40
 	// confirmEvery spaces the attempts while the clocks are in doubt.
@@ -40,15 +38,11 @@ func (s *Store) acceptGroups(ctx context.Context) {
 		select {
 		case first := <-s.calls:
 			open <- struct{}{}
-			var failure error
-			if s.arrived.Load() > mostArrived {
-				failure = s.catchUp(ctx)
-			}
 			next, group := time.Now().Add(groupEvery), s.gather(first)
 			isFull := len(candidatesOf(group)) >= fullGroup
 			s.running.Go(func() {
 				defer func() { <-open }()
-				s.acceptGroup(ctx, group, failure)
+				s.acceptGroup(ctx, group)
 			})
 			if !isFull {
 				service.Sleep(ctx, time.Until(next))
@@ -73,9 +67,10 @@ func (s *Store) gather(first *call) []*call {
 }
 
 // acceptGroup ends each call as soon as all of its candidates have their answers.
-func (s *Store) acceptGroup(ctx context.Context, group []*call, err error) {
+func (s *Store) acceptGroup(ctx context.Context, group []*call) {
 	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
+	var err error
 	for err == nil && len(group) > 0 {
 		waiting := slices.DeleteFunc(candidatesOf(group), func(c *candidate) bool { return c.isAnswered })
 		if err = s.commitGroup(ctx, waiting); err != nil {

@@ -171,11 +171,16 @@ type indexView struct {
 	log []block
 }
 
-const wholeLog = 1 << 30
+const (
+	newestManifest = " FROM gateway_index_manifests WHERE number > $1 AND number < $2 ORDER BY number DESC LIMIT 1"
+	unfoldedLog    = "gateway_index_log WHERE number > $1 + coalesce((SELECT folded" + newestManifest + "), 0) AND number < $2"
+	wholeLog       = " FROM " + unfoldedLog + " ORDER BY number"
+)
 
-// queueIndex asks for the manifest, and for the first rows of the log. The view can be used once the state has been parsed.
-func (t *session) queueIndex(ix index, mostRows int) *indexView {
-	const newest = " FROM gateway_index_manifests WHERE number > $1 AND number < $2 ORDER BY number DESC LIMIT 1"
+var startOfLog = oneStep(unfoldedLog, "number")
+
+// queueIndex asks for the manifest, and for the wholeLog or the startOfLog. The view can be used once the state has been parsed.
+func (t *session) queueIndex(ix index, partOfLog string) *indexView {
 	v := &indexView{t: t, index: ix}
 	t.queue(func(row scanner) error {
 		var body []byte
@@ -183,10 +188,8 @@ func (t *session) queueIndex(ix index, mostRows int) *indexView {
 			return err
 		}
 		return decode(manifestFormat, body, &v.manifest)
-	}, "SELECT body"+newest, ix.key(0), (ix + 1).key(0))
-	t.queueBlocks(func(b block) { v.log = append(v.log, b) },
-		"SELECT number, body FROM gateway_index_log WHERE number > $1 + coalesce((SELECT folded"+newest+"), 0) AND number < $2 ORDER BY number LIMIT $3",
-		ix.key(0), (ix + 1).key(0), mostRows)
+	}, "SELECT body"+newestManifest, ix.key(0), (ix + 1).key(0))
+	t.queueBlocks(func(b block) { v.log = append(v.log, b) }, "SELECT number, body"+partOfLog, ix.key(0), (ix + 1).key(0))
 	return v
 }
 
@@ -196,9 +199,12 @@ func (t *session) openIndex(ix index) (*indexView, error) {
 	return v, t.flush()
 }
 
-// checkLog fails unless the view's rows are those that follow the folded ones.
-func (v *indexView) checkLog(mostRows int) error {
-	if n := int64(len(v.log)); n < min(v.t.state.Logged[v.index]-v.folded, int64(mostRows)) || n > 0 && v.log[n-1].key != v.key(v.folded+n) {
+// unfolded counts the rows that the whole log must have.
+func (v *indexView) unfolded() int64 { return v.t.state.Logged[v.index] - v.folded }
+
+// checkLog fails unless the view has at least some rows, which are those that follow the folded ones.
+func (v *indexView) checkLog(least int64) error {
+	if n := int64(len(v.log)); n < least || n > 0 && v.log[n-1].key != v.key(v.folded+n) {
 		return errIndexBroken
 	}
 	return nil
@@ -233,7 +239,7 @@ func (v *indexView) inLog(w wanted) (found []posting, _ error) {
 	for _, b := range v.log {
 		found = w.pick(found, b)
 	}
-	return found, v.checkLog(wholeLog)
+	return found, v.checkLog(v.unfolded())
 }
 
 // inRuns takes one round trip, unless it has nothing to ask.

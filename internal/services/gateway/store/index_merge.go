@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The log is folded once it has this many rows or postings. One step folds at most mostFolded rows.
-	foldedRows, foldedPostings, mostFolded = 32, 2_048, 256
+	// The log is folded once it has this many rows or postings.
+	foldedRows, foldedPostings = 32, 2_048
 	// stepPostings is about how many one step of a merge moves.
 	stepPostings = 16_384
 )
@@ -86,20 +86,20 @@ func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (from int6
 		var views [indexCount]*indexView
 		t.queueState()
 		for ix := range indexCount {
-			views[ix] = t.queueIndex(ix, mostFolded)
+			views[ix] = t.queueIndex(ix, startOfLog)
 		}
 		if err := t.parseState(schemaVersion); err != nil {
 			return err
 		}
 		var hasChanged bool
 		for _, v := range views {
-			was := v.version
+			was, isPart := v.version, int64(len(v.log)) < v.unfolded()
 			from += was
 			if err := v.step(isAfterPruning); err != nil {
 				return err
 			}
 			hasChanged = hasChanged || v.version != was
-			hasMore = hasMore || len(v.log) == mostFolded || slices.ContainsFunc(v.runs, func(r run) bool { return r.into != 0 })
+			hasMore = hasMore || isPart && v.version != was || slices.ContainsFunc(v.runs, func(r run) bool { return r.into != 0 })
 		}
 		if !hasChanged {
 			return nil
@@ -111,7 +111,7 @@ func (s *Store) stepIndexes(ctx context.Context, isAfterPruning bool) (from int6
 
 // step folds the log if that is due, begins the merges that are due, and takes each merge one stride further.
 func (v *indexView) step(isAfterPruning bool) (err error) {
-	if err := v.checkLog(mostFolded); err != nil {
+	if err := v.checkLog(min(v.unfolded(), 1)); err != nil {
 		return err
 	}
 	shape, lastRun, isSweeping := shapes[v.index], v.lastRun, slices.ContainsFunc(v.runs, func(r run) bool { return r.isSweep })

@@ -21,6 +21,7 @@ type precedents struct {
 	// ofFirstRoute has the keys that route 0 has yet to give their spares.
 	ofFirstRoute map[int64]bool
 	losses       map[int64]bool // by route
+	isBehind     bool
 
 	// These are empty unless the route has had a recovery, or was upgraded from schema 2.
 	made, oldKeys foundByTag
@@ -48,6 +49,7 @@ func (t *session) precedents(candidates []*candidate) (*precedents, error) {
 	used := t.queueUsedKeys()
 	t.queueSpending(day, earlier.allowances)
 	t.queueLosses(earlier.losses)
+	t.queueIsBehind(&earlier.isBehind)
 	if len(claims) > 0 {
 		t.queueClaims(&withClaims, earlier.isHeld, claims)
 	}

@@ -39,14 +39,24 @@ type QueueBacklog struct {
 	byAccount map[uint64]int64
 }
 
-// Backlog reads the tallies that every write keeps, and adds the arrivals.
-func (s *Store) Backlog(ctx context.Context) (backlog Backlog, err error) {
-	var arrivals []arrival
-	err = s.readAfter(ctx, func(t *session) { t.queueArrivals(&arrivals, "") }, func(t *session) (err error) {
-		backlog, err = t.backlog(arrivals)
+// Backlog reads the tallies that every write keeps, and adds the arrivals. If those are more than one step's, it first takes them in.
+func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
+	backlog, isWhole, err := s.readBacklog(ctx)
+	if err == nil && !isWhole {
+		if err = s.catchUp(ctx); err == nil {
+			backlog, _, err = s.readBacklog(ctx) // It lacks only what has been acknowledged since the call.
+		}
+	}
+	return backlog, err
+}
+
+func (s *Store) readBacklog(ctx context.Context) (backlog Backlog, isWhole bool, err error) {
+	var found pending
+	err = s.readAfter(ctx, func(t *session) { t.queueFirstArrivals(&found) }, func(t *session) (err error) {
+		backlog, err = t.backlog(found.first)
 		return err
 	})
-	return backlog, err
+	return backlog, len(found.left()) == 0, err
 }
 
 func (t *session) backlog(arrivals []arrival) (Backlog, error) {

@@ -72,5 +72,5 @@ func (t *session) fenceOff() {
 // That write also takes the arrivals in while no replica leads.
 func (s *Store) needsReceipt() bool {
 	last := s.wroteAt.Load()
-	return (s.db.IsPostgres || s.arrived.Load() > 0) && (last == nil || time.Since(*last) >= receiptEvery)
+	return (s.db.IsPostgres || s.hasArrivals.Load()) && (last == nil || time.Since(*last) >= receiptEvery)
 }

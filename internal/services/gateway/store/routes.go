@@ -73,8 +73,10 @@ type Store struct {
 	queuedPages [len(Queues)]atomic.Pointer[[]*queuedPage]
 
 	calls chan *call
-	// arrived counts what this process has accepted since it last had the lock, and day is the one on which it last accepted.
-	arrived, day atomic.Int64
+	// hasArrivals means that some which this process has stored or seen may still be pending.
+	hasArrivals atomic.Bool
+	// day is the one on which this process last accepted.
+	day atomic.Int64
 }
 
 func (db *DB) view(number int64, route listing) *Store {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,11 @@ type session struct {
 	version, now, lastEvent int64
 	stateBody               []byte
 	receipt                 receipt
-	// oldestRunning is below the number of every arrival that the transaction has not seen.
+	// oldestRunning is at most the number of any arrival that the transaction has not seen, or has left pending.
 	oldestRunning int64
+
+	// leftPending has the numbers of the arrivals that takeIn has left for later commits, in order.
+	leftPending []int64
 
 	state  state
 	pages  map[int64]*page       // those that it has read
@@ -81,18 +86,30 @@ func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error))
 	return result, err
 }
 
-// write runs do with the route's lock and its arrivals taken in, and commits the state, pages and events that it changed, at most once.
-// It returns once they are durable, and so is all that do has read.
-func (s *Store) write(ctx context.Context, do func(*session) error) error {
-	return s.writeAfter(ctx, func(*session) {}, do)
+// write runs do with the route's lock, and commits the state, pages and events that it changed, at most once. It returns once they are
+// durable, and so is all that do has read. The queue has all that was acknowledged before the call, which may take several commits first.
+func (s *Store) write(ctx context.Context, do func(*session) error) (err error) {
+	var last int64 // the highest number of an arrival that the first commit has left
+	for isDone := false; !isDone && err == nil; {
+		err = s.writeAfter(ctx, func(*session) {}, func(t *session) error {
+			if len(t.leftPending) > 0 {
+				if last = cmp.Or(last, slices.Max(t.leftPending)); t.leftPending[0] <= last {
+					return nil
+				}
+			}
+			isDone = true
+			return do(t)
+		})
+	}
+	return err
 }
 
-// writeAfter is write with some queries that travel with the request for the lock. Every round trip that the lock's holder makes
-// holds up the route's other writes, and for long if its machine is busy.
+// writeAfter is one commit of write, so it may leave arrivals pending. Some queries travel with the request for the lock. Every round
+// trip that the lock's holder makes holds up the route's other writes, and for long if its machine is busy.
 func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do func(*session) error) error {
 	var isEmpty, isOld bool
 	var signed *session
-	arrived := s.arrived.Load()
+	hadArrivals := s.hasArrivals.Swap(false)
 	err := s.locked(ctx, func(t *session) error {
 		var arrivals pending
 		t.queueState()
@@ -119,12 +136,12 @@ func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do fu
 		signed = t
 		return nil
 	})
+	if err != nil && hadArrivals || err == nil && len(signed.leftPending) > 0 {
+		s.hasArrivals.Store(true)
+	}
 	if err == nil {
 		raise(&s.receipt, signed.receipt.version)
 		s.wroteAt.Store(new(time.Now()))
-		if s.arrived.Add(-arrived) < 0 { // Another write has counted them too.
-			s.arrived.Store(0)
-		}
 		s.hasMetDamage.CompareAndSwap(signed.state.Stale != "", false)
 	}
 	if isEmpty {

@@ -106,7 +106,7 @@ func (term *Term) commitParts() {
 	}
 }
 
-// catchUp takes the arrivals in.
+// catchUp takes some arrivals in.
 func (term *Term) catchUp(ctx context.Context) error {
 	return term.together(ctx, part{do: func(*session) error { return nil }})
 }
