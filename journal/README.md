@@ -176,6 +176,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [screening](screening.md) | A hook can hold a payment and decide later, so the gateway no longer guesses which payments hang it. |
 | [accounts](accounts.md) | Where accounts live, what leaked between them, and how they share a ledger. |
 | [gateway-index](gateway-index.md) | One index serves the search, and shows when a row is missing. |
+| [gateway-alarms](gateway-alarms.md) | Damage stops the gateway only if a second transaction sees it, and a database that proves whole goes back into service. |
 | [gateway-onward-and-fees](gateway-onward-and-fees.md) | One payment follows both legs of an onward transfer, and its fee is read from the ledger. |
 | [gateway-under-load](gateway-under-load.md) | Busy senders rely on nonces, and new orders get a share of each block that falls as the base fee rises. |
 | [fills-of-dropped-deposits](fills-of-dropped-deposits.md) | A lot goes again whole or not at all, and one function asks the destination before its payments get another lot or an end. |

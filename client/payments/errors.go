@@ -27,7 +27,7 @@ const (
 	PaymentUnknown      Code = "payment_unknown"      // 410: the gateway never issued the ID, or a restore has lost the payment. If you were given the ID, repeat the request with its key
 	EventsPruned        Code = "events_pruned"        // 410: some events above `after` are past the `retention`. Start again from 0
 	TooLarge            Code = "too_large"            // 413: the body is over its limit
-	QueueFull           Code = "queue_full"           // 429: the queue is longer than `max_queue`, so wait for `Retry-After`. After an API key's 100,000th refusal of a day, this replaces any other
+	QueueFull           Code = "queue_full"           // 429: the queue is longer than `max_queue`, or a burst has yet to be queued, so wait for `Retry-After`. After an API key's 100,000th refusal of a day, this replaces any other
 	Unavailable         Code = "unavailable"          // 503: the replica is starting, or cannot reach its database or nodes. The request may have been stored, so repeat it
 	RefusalPending      Code = "refusal_pending"      // 503: a repeat will be refused, for the cause in the message, once the refusal is safely recorded
 	NeedsRecovery       Code = "needs_recovery"       // 503: the database has lost data, and an operator must recover it or the owner confirm the accounts

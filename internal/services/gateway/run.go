@@ -153,5 +153,14 @@ func (r *Replica) openStores(ctx context.Context) ([]*store.Store, error) {
 		}
 		stores = append(stores, next)
 	}
+	switch wasStopped, err := first.Reinstate(ctx); {
+	case wasStopped && errors.Is(err, store.ErrForeign):
+		r.Log.Error("the database stays out of service", "error", err)
+	case err != nil:
+		first.Close()
+		return nil, fmt.Errorf("check a database that has been called corrupt: %w", err)
+	case wasStopped:
+		r.Log.Warn("the database had been called corrupt, and goes back into service since it has proved whole")
+	}
 	return stores, nil
 }

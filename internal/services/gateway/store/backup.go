@@ -36,7 +36,7 @@ func (db *DB) BackUp(ctx context.Context, path string) error {
 	if _, err = db.db.Reader.ExecContext(ctx, "VACUUM INTO ?", path); err == nil {
 		return fsutil.SyncDir(filepath.Dir(path))
 	}
-	if database.IsCorrupt(err) {
+	if database.IsCorrupt(err) && errors.Is(db.CheckWhole(ctx), ErrForeign) {
 		err = errors.Join(errCorrupt, db.MarkAllStale(ctx, isDamaged))
 	}
 	return errors.Join(err, os.Remove(path))

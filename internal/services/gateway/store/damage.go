@@ -53,3 +53,39 @@ func signOf(damage error) string {
 type rehearsal struct{ transaction }
 
 func (r rehearsal) commit(func()) error { return r.flush() }
+
+// Reinstate puts the routes back into service that have been stopped for damage and for nothing else, if CheckWhole finds none.
+// It reports whether there were any. An earlier release may have erred, or a sound standby may have been promoted since.
+func (db *DB) Reinstate(ctx context.Context) (bool, error) {
+	routes, err := db.views(ctx)
+	var stopped []*Store
+	for i := 0; i < len(routes) && err == nil; i++ {
+		var isStopped bool
+		if isStopped, err = reading(ctx, routes[i], (*session).isStoppedForDamage); isStopped {
+			stopped = append(stopped, routes[i])
+		}
+	}
+	if err == nil && len(stopped) > 0 {
+		err = db.CheckWhole(ctx)
+	}
+	for i := 0; i < len(stopped) && err == nil; i++ {
+		err = stopped[i].write(ctx, func(t *session) error {
+			isStopped, err := t.isStoppedForDamage()
+			if isStopped && !t.store.hasMetDamage.Load() { // Nothing was lost, so the owner has no accounts to confirm.
+				t.state.Stale, t.state.wasStale, t.state.Losses = "", false, t.state.Losses-1
+			}
+			return err
+		})
+	}
+	return len(stopped) > 0, err
+}
+
+func (t *session) isStoppedForDamage() (bool, error) {
+	if t.state.Stale != isDamaged || t.state.Recoveries != [len(t.state.Recoveries)]Recovery{} {
+		return false, nil
+	}
+	isLost := map[int64]bool{}
+	t.queueLosses(isLost)
+	err := t.flush()
+	return err == nil && !isLost[t.store.number], err
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -26,7 +27,14 @@ func (f *fixture) withKeys() {
 func (f *fixture) expectStop(one Submission) {
 	f.Helper()
 	f.is(errOf(f.Accept(f.Context(), []Submission{one})), errCorrupt)
+	f.expectProof()
+}
+
+// expectProof is for a gateway that has met damage. It has stopped, and no check puts it back into service.
+func (f *fixture) expectProof() {
+	f.Helper()
 	f.is(f.tryAccept("new"), ErrStale)
+	f.is(f.CheckWhole(f.Context()), ErrForeign)
 }
 
 func TestNoFlippedBitOfAKeyInAFileRepeatsAPayment(t *testing.T) {
@@ -92,6 +100,7 @@ func TestAnOldVersionOfAPageThatComesBackIsNotPaidAgain(t *testing.T) {
 	f.record(b, payments.Succeeded, b.Members)
 	ok(f.db.Writer.Exec(`ALTER TABLE gateway_pages DROP CONSTRAINT gateway_pages_pkey, REPLICA IDENTITY FULL; INSERT INTO gateway_pages SELECT * FROM old`))
 	f.is(errOf(f.term.Queued(t.Context(), Deposits, 2)), errCorrupt)
+	f.expectProof()
 }
 
 func TestAPaidPaymentIsNotSealedAgainIfADiskDropsTheWriteOfItsStatus(t *testing.T) {
@@ -106,6 +115,7 @@ func TestAPaidPaymentIsNotSealedAgainIfADiskDropsTheWriteOfItsStatus(t *testing.
 		again.Link.Previous = b.Link.Hash()
 		f.is(f.trySeal(again), ErrStale)
 		f.equal(ok(f.NeedsRecovery(f.Context())), isDamaged)
+		f.expectProof()
 	})
 }
 
@@ -206,7 +216,7 @@ func TestAHiddenStatusStopsTheGateway(t *testing.T) {
 		f.seal(Deposits, 1)
 		ok(f.db.Writer.Exec("DELETE FROM " + c.table))
 		f.is(c.read(f), errCorrupt)
-		f.is(f.tryAccept("new"), ErrStale)
+		f.expectProof()
 	}
 }
 
@@ -217,7 +227,7 @@ func TestAHiddenEventIsMissed(t *testing.T) {
 	}
 	ok(f.db.Writer.Exec("DELETE FROM gateway_events WHERE last = (SELECT min(last) FROM gateway_events)"))
 	f.is(errOf(f.Events(t.Context(), 0, 10)), errCorrupt)
-	f.is(f.tryAccept("new"), ErrStale)
+	f.expectProof()
 }
 
 func TestHiddenRowsOfStatementsEventsAndDeferralsAreMissed(t *testing.T) {
@@ -247,12 +257,14 @@ func TestHiddenRowsOfStatementsEventsAndDeferralsAreMissed(t *testing.T) {
 		f.deposits(5, 5)
 		f.judge(Verdict{Seq: 5, Until: time.Now().Add(time.Hour), Reason: payments.Reason{Code: "screening_hold"}})
 		f.is(f.Book(t.Context(), protocol.Brindle, 0, Booked{Next: 10}, [][]Cost{{{Block: 7}}}), nil)
-		f.is(read(f), nil)
+		f.is(errors.Join(read(f), f.CheckWhole(t.Context())), nil)
 		f.is(f.tryAccept("6"), nil)
 		ok(f.db.Writer.Exec("DELETE FROM " + hide))
 		f.is(read(f), errCorrupt)
 		f.is(f.Fault(), errCorrupt)
 		f.is(f.catchUp(t.Context()), nil)
-		f.equal(ok(replicaOf(t, f.location).NeedsRecovery(t.Context())), isDamaged)
+		restarted := replicaOf(t, f.location)
+		f.is(errOf(restarted.Reinstate(t.Context())), ErrForeign)
+		f.equal(ok(restarted.NeedsRecovery(t.Context())), isDamaged)
 	}
 }

@@ -34,6 +34,7 @@ func TestAnOlderVersionOfAStatementsRowIsNoticed(t *testing.T) {
 				f.dropWrites("gateway_entries", func() { then(f, b) })
 				batches, err := f.BatchesAround(f.Context(), transfer.Period{From: time.Now(), To: time.Now()})
 				f.is(cmp.Or(err, errOf(f.Entries(f.Context(), batches))), errCorrupt)
+				f.expectProof()
 			})
 		})
 	}
@@ -69,6 +70,7 @@ func TestAnOlderStatusIsNeitherShownNorActedOn(t *testing.T) {
 				if err := use(f); !errors.Is(err, errCorrupt) && !errors.Is(err, ErrStale) {
 					t.Errorf("it gives %v", err)
 				}
+				f.expectProof()
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -86,5 +87,50 @@ func TestAFileThatSchema12WroteToAfterAnInterruptedUpgradeOpens(t *testing.T) {
 		f.equal(f.get("paid").Status, payments.Succeeded)
 		f.is(f.CheckWhole(t.Context()), nil)
 		f.Close()
+	}
+}
+
+func TestAKeyThatSchema12RefusedCanBeRepeatedInQuotes(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		location := fresh()
+		load(location, "schema12.sql", 12)
+		f := &fixture{TB: t, Store: ok(openLoaded(t, location))}
+		defer f.Close()
+		for range 3 {
+			f.is(f.accept(labRequest(`"refused"`, 1))[0].Err, payments.InvalidRequest)
+			f.is(f.CheckWhole(t.Context()), nil)
+			f.is(f.Prune(t.Context(), 100*365*day), nil)
+		}
+	})
+}
+
+// callCorrupt stores the mark as release 0.4.0 did, on one reader's word.
+func (f *fixture) callCorrupt() {
+	f.hasMetDamage.Store(true)
+	f.is(f.catchUp(f.Context()), nil)
+	f.is(f.tryAccept("new"), ErrStale)
+}
+
+func TestADatabaseThatWasCalledCorruptGoesBackIntoServiceIfItProvesWhole(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.withKeys()
+		f.callCorrupt()
+		restarted := replicaOf(f, f.location)
+		f.equal(ok(restarted.Reinstate(f.Context())), true)
+		f.equal(ok(restarted.Directory(f.Context(), 0)).IsUnconfirmed, false)
+		f.is(errors.Join(restarted.tryAccept("new"), f.tryAccept("newer")), nil)
+	})
+}
+
+func TestAProofOfWholenessUndoesNoOtherAlarm(t *testing.T) {
+	for _, also := range []func(*fixture) error{
+		func(f *fixture) error { return f.MarkStale(f.Context(), "a recovery has begun") },
+		func(f *fixture) error { return f.MarkAllStale(f.Context(), isCopy) },
+	} {
+		f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db"))
+		f.callCorrupt()
+		f.is(also(f), nil)
+		f.equal(ok(f.Reinstate(t.Context())), false)
+		f.is(f.tryAccept("new"), ErrStale)
 	}
 }

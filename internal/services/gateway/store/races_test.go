@@ -122,7 +122,8 @@ func TestAQueueIsReadFromItsFirstPayment(t *testing.T) {
 
 func TestNoTransactionReadsTheDeadRowsThatABackupKeeps(t *testing.T) {
 	t.Parallel()
-	f := replicaOf(t, databasetest.Postgres(t)).lead(time.Minute)
+	// On a shared server, any other test's open write would keep the state's column arrivals from rising.
+	f := replicaOf(t, databasetest.NewServer(t, "fsync=off").URL("postgres")).lead(time.Minute)
 	watcher := ok(pgx.Connect(t.Context(), f.location))
 	defer watcher.Close(t.Context())
 	backup := ok(pgx.Connect(t.Context(), f.location))

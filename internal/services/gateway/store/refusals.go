@@ -140,7 +140,11 @@ func (t *session) refuse(c *candidate, d *decision) {
 			return
 		}
 		d.refusals[id], d.refused = refused, append(d.refused, unnotedRefusal{refusalNote(id, refused.Code), c.amount()})
-		d.spares.add(c.Payment, spare{kind: ofOtherKey, route: t.store.number})
+		spelled := c.Payment
+		if id != short(c.ID[:]) {
+			spelled = c.respelled()
+		}
+		d.spares.add(spelled, spare{kind: ofOtherKey, route: t.store.number})
 		if refused.standing = untold; t.store.needsWitness {
 			refused.standing = unproven
 		}

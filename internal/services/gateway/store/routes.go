@@ -24,6 +24,7 @@ import (
 var (
 	// sharedTables hold what spans routes: their list, the accounts, the keys, the limits, the order of events, and the webhooks.
 	sharedTables = regexp.MustCompile(`\bgateway_(routes|losses|spare_keys|refusals|spending|last_events|webhooks|directory|feeds|aside)`)
+	ownTable     = regexp.MustCompile(`^gateway\d*_\w+$`)
 	anyTable     = regexp.MustCompile(`\bgateway_\w+`)
 )
 

@@ -127,6 +127,9 @@ func (t *session) saveSpares(all spares) {
 // keyTable is a table whose first column is the indexed part of a key's ID.
 type keyTable struct{ name, column string }
 
+// paymentKeys have the keys of the payments that are in the queue, or have been.
+var paymentKeys = []keyTable{{"gateway_payments", "id"}, {"gateway_keys", "id"}}
+
 // otherKeys have the keys that were refused, and those that a recovery has read from the ledgers.
 var otherKeys = []keyTable{{"gateway_refusals", "id"}, {"gateway_notes", "id"}, {"gateway_found", "likeness"}}
 
@@ -153,6 +156,7 @@ var errKeyMissing = fmt.Errorf("%w: a key has been used, and its record is missi
 
 // checkNew is for a candidate whose key no payment or stub of this route has. It refuses one whose key is another route's.
 func (t *session) checkNew(c *candidate, earlier *precedents) error {
+	_, refused := earlier.refusals.of(c)
 	for _, id := range [...]ID{c.ID, c.twin} {
 		place := short(id[:])
 		if earlier.ofFirstRoute[place] {
@@ -162,7 +166,7 @@ func (t *session) checkNew(c *candidate, earlier *precedents) error {
 		isFound := slices.ContainsFunc(earlier.made[id.Tag()], func(f Found) bool { return f.short() == place })
 		for _, s := range earlier.spares[place].all {
 			switch {
-			case s.kind == ofQuoted, s.kind == ofPayment && s.key != id.secondHalf(), s.kind == ofOtherKey && earlier.refusals[place] != nil:
+			case s.kind == ofQuoted, s.kind == ofPayment && s.key != id.secondHalf(), s.kind == ofOtherKey && refused != nil:
 			case s.route != t.store.number:
 				c.answer.Err = t.store.usedOn(s.route, c)
 			case s.kind == ofPayment || !isNoted && !isFound:
@@ -183,7 +187,7 @@ func (t *session) unsparedAmong(ids []int64, found spares) (map[int64]bool, erro
 		}
 	}
 	isUsed := map[int64]bool{}
-	for _, from := range append([]keyTable{{"gateway_payments", "id"}, {"gateway_keys", "id"}}, otherKeys[1:]...) {
+	for _, from := range slices.Concat(paymentKeys, otherKeys[1:]) {
 		t.queueSet(isUsed, fmt.Sprintf("SELECT %s FROM %s WHERE %[1]s = ANY($1)", from.column, from.name), ids)
 	}
 	return isUsed, t.flush()

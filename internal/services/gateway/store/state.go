@@ -212,9 +212,10 @@ func (s *Store) NeedsRecovery(ctx context.Context) (string, error) {
 // MarkStale stops one route until it is recovered. The others go on.
 func (s *Store) MarkStale(ctx context.Context, why string) error {
 	return s.write(ctx, func(t *session) error {
-		if t.state.Stale == "" {
-			t.state.Stale = why
+		if t.state.Stale == isDamaged { // Reinstate must not undo this too.
+			t.state.Stale += "; " + why
 		}
+		t.state.Stale = cmp.Or(t.state.Stale, why)
 		return nil
 	})
 }

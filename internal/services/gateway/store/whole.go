@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	reads "trestle.example/trestle/internal/engine/reading"
-	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/protocol"
 )
 
@@ -86,18 +85,6 @@ func (t *session) checkEnds() error {
 		return damaged("its batches do not end where its state says")
 	}
 	return nil
-}
-
-// CheckWhole reads all of an SQLite file, and returns ErrForeign if its pages do not belong together.
-func (db *DB) CheckWhole(ctx context.Context) error {
-	if db.db.IsPostgres {
-		return nil
-	}
-	err := database.CheckIntegrity(ctx, db.db.Reader)
-	if database.IsCorrupt(err) {
-		return damaged(err.Error())
-	}
-	return err
 }
 
 // checkDeferrals fails if a deferred payment has no verdict, and so would never be due.
