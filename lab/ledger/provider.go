@@ -9,12 +9,15 @@ import (
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // ProviderPath is where a node answers within the limits of Config.Provider. Any other path has no limits.
@@ -25,6 +28,7 @@ type Provider struct {
 	MaxReplyMiB float64 `toml:"max_reply_mib,omitempty"`
 	MaxLogs     int     `toml:"max_logs,omitempty"`    // in one reply
 	MaxRange    uint64  `toml:"max_range,omitempty"`   // blocks in one log query
+	LogScanMS   uint64  `toml:"log_scan_ms,omitempty"` // how long a log query takes for each block of its range
 	FeeCap      float64 `toml:"fee_cap,omitempty"`     // as geth's --rpc.txfeecap
 	KeepStates  uint64  `toml:"keep_states,omitempty"` // how many of the newest blocks' states can be read
 }
@@ -69,8 +73,13 @@ func (p provider) GetLogs(ctx context.Context, query filters.FilterCriteria) ([]
 		}
 		return head
 	}
-	if from, to := height(query.FromBlock), height(query.ToBlock); limits.MaxRange > 0 && to > from && to-from >= limits.MaxRange {
+	from, to := height(query.FromBlock), height(query.ToBlock)
+	blocks := max(from, to) - from + 1
+	if limits.MaxRange > 0 && blocks > limits.MaxRange {
 		return nil, &refusal{codeInvalidParams, fmt.Sprintf("exceed maximum block range %d", limits.MaxRange)}
+	}
+	if limits.LogScanMS > 0 && !service.Sleep(ctx, time.Duration(min(blocks, head+1)*limits.LogScanMS)*time.Millisecond) {
+		return nil, ctx.Err()
 	}
 	logs, err := p.node.replica.Logs(ctx, query)
 	if limits.MaxLogs > 0 && len(logs) > limits.MaxLogs {

@@ -88,6 +88,7 @@ type Providers struct {
 	MaxReplyMiB float64 `toml:"max_reply_mib,omitempty"`
 	MaxLogs     int     `toml:"max_logs,omitempty"`    // in one reply
 	MaxRange    uint64  `toml:"max_range,omitempty"`   // blocks in one log query
+	LogScanMS   uint64  `toml:"log_scan_ms,omitempty"` // how long a log query takes for each block of its range
 	FeeCap      float64 `toml:"fee_cap,omitempty"`     // on a transaction's gas times its max fee, in whole native tokens
 	KeepStates  uint64  `toml:"keep_states,omitempty"` // how many of the newest blocks' states can be read
 }
