@@ -284,11 +284,16 @@ func (r *LaneReader) around(tip Tally, number uint64) (below, above location) {
 	return below, above
 }
 
-func (r *LaneReader) learn(run Run) {
-	for _, seen := range []location{{run.Before.Count, run.Before.Block}, {run.First(), run.Block}, {run.End.Count, run.Block}} {
-		r.known = append(slices.DeleteFunc(r.known, func(known location) bool { return known.number == seen.number }), seen)
-	}
+// Hint is Learn for one entry.
+func (r *LaneReader) Hint(number, block uint64) {
+	r.known = append(slices.DeleteFunc(r.known, func(known location) bool { return known.number == number }), location{number, block})
 	r.known = r.known[max(0, len(r.known)-maxLocations):]
+}
+
+func (r *LaneReader) learn(run Run) {
+	r.Hint(run.Before.Count, run.Before.Block)
+	r.Hint(run.First(), run.Block)
+	r.Hint(run.End.Count, run.Block)
 }
 
 // adjustForward makes the next forward range about twice as long as the blocks that held this page.

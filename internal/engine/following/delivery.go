@@ -13,7 +13,15 @@ import (
 // findDelivery returns the latest delivery of a number in an epoch or before it. A later repair may have rewound the end
 // of that delivery, so it also returns the last number for which it is the latest.
 func (s *Snapshot) findDelivery(ctx context.Context, lane int, number, through, epoch uint64) (_ bridge.Run, last uint64, _ error) {
+	return s.findDeliveryNear(ctx, lane, number, through, epoch, 0)
+}
+
+// findDeliveryNear is findDelivery that first tries a block, unless that is zero.
+func (s *Snapshot) findDeliveryNear(ctx context.Context, lane int, number, through, epoch, seenIn uint64) (_ bridge.Run, last uint64, _ error) {
 	tip := s.Inbox.Cursors[lane]
+	if run, isThere := s.recent(inbox, lane, number); isThere && epoch == s.Inbox.Epoch {
+		return run, run.End.Count, nil
+	}
 	if epoch < s.Inbox.Epoch {
 		repair, err := s.repairOf(ctx, epoch)
 		if err != nil {
@@ -36,6 +44,9 @@ func (s *Snapshot) findDelivery(ctx context.Context, lane int, number, through, 
 	key := laneEpoch{lane, epoch}
 	if s.inboxLogs[key] == nil {
 		s.inboxLogs[key] = &reading.LaneLog{Contract: contract, Lane: lane, Event: bridge.DeliveredTopic, Tip: bridge.TallyOf(tip)}
+	}
+	if seenIn != 0 {
+		s.inboxLogs[key].Hint(number, seenIn)
 	}
 	run, err := s.inboxLogs[key].Find(ctx, number, through)
 	return run, min(last, run.End.Count), err

@@ -15,13 +15,14 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// Brindle's state says whether a payment is filled until its delivery, and that delivery's logs say so afterwards. The fill's own
-// log is searched for only when one of them shows that there is one.
+// Brindle's state says whether a payment is filled until its delivery, and that delivery's logs say so afterwards. Unless the window or
+// a hint has the fill's own log, that is searched for only when one of them shows that there is one.
 
 // lotFills is what has been read of one lot's fills.
 type lotFills struct {
 	unpaid *big.Int // the payments that await their deliveries; nil until it is read
 	found  []loggedFill
+	hinted uint64 // the block that was last read for a hint
 }
 
 type loggedFill struct {
@@ -42,7 +43,7 @@ func (r *records) Fill(ctx context.Context) (*transfer.Filling, error) {
 	if r.isHeld {
 		return r.fillOfStray(ctx, offer)
 	}
-	return r.fillOf(ctx, offer, before, r.wasFilled)
+	return r.fillOf(ctx, offer, before, r.wasFilled, r.hints)
 }
 
 // lotPlace names a fast deposit under any number.
@@ -60,7 +61,7 @@ func (s *Snapshot) fillOfStray(ctx context.Context, offer *transfer.Offer) (*tra
 		}
 		s.strayFills[offer.Lane] = taken
 	}
-	return s.fillOf(ctx, offer, place{block: s.Destination.Head.Number + 1}, s.strayFills[offer.Lane][lotPlace{offer.Lot, offer.Place}])
+	return s.fillOf(ctx, offer, place{block: s.Destination.Head.Number + 1}, s.strayFills[offer.Lane][lotPlace{offer.Lot, offer.Place}], Hints{})
 }
 
 // readStrayFills finds the fills that a lane's deliveries have taken since it left the outbox. Its cost grows with the incident.
@@ -86,47 +87,65 @@ func (s *Snapshot) readStrayFills(ctx context.Context, lane int) (map[lotPlace]b
 	return taken, nil
 }
 
-// fillOf returns the last fill of a payment before some place on Brindle. Unless one is known to exist, it asks the state first.
-func (s *Snapshot) fillOf(ctx context.Context, offer *transfer.Offer, before place, exists bool) (*transfer.Filling, error) {
-	v, bit, lot := s.Destination, int(offer.Place), s.fills[offer.Lot]
+// fillOf returns the last fill of a payment before some place on Brindle. exists means that there is known to be one.
+func (s *Snapshot) fillOf(ctx context.Context, offer *transfer.Offer, before place, exists bool, hints Hints) (*transfer.Filling, error) {
+	v, logs, bit, lot := s.Destination, &s.windows[inbox], int(offer.Place), s.fills[offer.Lot]
 	if lot == nil {
-		lot = new(lotFills)
+		lot = &lotFills{found: logs.fillsOf(offer.Lot)}
 		s.fills[offer.Lot] = lot
 	}
-	if !exists && lot.unpaid == nil {
-		fill, err := v.FillOf(ctx, v.Head.Hash, offer.Lot)
-		if err != nil {
-			return nil, v.Named(err)
-		}
-		lot.unpaid = fill.Unpaid
-	}
-	if !exists && lot.unpaid.Bit(bit) == 0 {
-		return nil, nil
-	}
-	paid := func(fill loggedFill) bool { return fill.Paid.Bit(bit) == 1 }
-	if !slices.ContainsFunc(lot.found, paid) {
-		from := v.Head.Number
-		if exists {
-			from = min(from, before.block)
-		}
-		err := v.SearchBack(ctx, reading.Filter(v.Ends(), bridge.FilledTopic, offer.Lot), from, func(log *types.Log) (bool, error) {
-			filled, err := bridge.ParseFilled(log)
-			fill := loggedFill{filled, placeOf(log)}
-			if err != nil || !paid(fill) || (exists && !before.isAfter(fill.place)) {
-				return false, err
-			}
+	pays := func(fill loggedFill) bool { return fill.Paid.Bit(bit) == 1 && (!exists || before.isAfter(fill.place)) }
+	take := func(log *types.Log) (isIt bool, _ error) {
+		filled, err := bridge.ParseFilled(log)
+		if fill := (loggedFill{filled, placeOf(log)}); err == nil && pays(fill) {
 			lot.found = append(lot.found, fill)
 			return true, nil
-		})
+		}
+		return false, err
+	}
+	query, last := reading.Filter(v.Ends(), bridge.FilledTopic, offer.Lot), min(v.Head.Number, before.block)
+	if at := hints.FilledIn; !slices.ContainsFunc(lot.found, pays) && at != lot.hinted && s.Inbox.RepairedAt < at && at <= last {
+		logged, err := v.RPC.Logs(ctx, reading.Between(query, at, at))
+		for i := 0; i < len(logged) && err == nil; i++ {
+			_, err = take(&logged[i])
+		}
 		if err != nil {
+			return nil, v.Named(err)
+		} else if !slices.ContainsFunc(lot.found, pays) {
+			lot.hinted = at
+		}
+	}
+	if !slices.ContainsFunc(lot.found, pays) {
+		if !exists && logs.hasAllAfter(hints.UnsentAt) {
+			return nil, nil
+		} else if !exists {
+			if isFilled, err := s.awaitsRepayment(ctx, offer); err != nil || !isFilled {
+				return nil, err
+			}
+			last = v.Head.Number
+		}
+		if err := v.SearchBack(ctx, query, last, take); err != nil {
 			return nil, fmt.Errorf("a filler has paid lot %s, but its transaction was not found: %w", offer.Lot, err)
 		}
 	}
-	fill := lot.found[slices.IndexFunc(lot.found, paid)]
+	fill := lot.found[slices.IndexFunc(lot.found, pays)]
 	if !before.isAfter(fill.place) { // It paid a deposit that had been passed over as void.
 		return nil, nil
 	}
 	return &transfer.Filling{Filler: fill.Filler, Tx: s.destinationTx(fill.tx, fill.block, offer.Lane)}, nil
+}
+
+// awaitsRepayment asks the state whether a payment has a fill that no delivery has taken.
+func (s *Snapshot) awaitsRepayment(ctx context.Context, offer *transfer.Offer) (bool, error) {
+	v, lot := s.Destination, s.fills[offer.Lot]
+	if lot.unpaid == nil {
+		fill, err := v.FillOf(ctx, v.Head.Hash, offer.Lot)
+		if err != nil {
+			return false, v.Named(err)
+		}
+		lot.unpaid = fill.Unpaid
+	}
+	return lot.unpaid.Bit(int(offer.Place)) == 1, nil
 }
 
 // addUnbackedFill adds its fill to a fast deposit that a reorg has removed, unless another transaction has made the same deposit.

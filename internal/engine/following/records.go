@@ -20,6 +20,7 @@ type records struct {
 	*Snapshot
 	tracer *tracer
 	entry  bridge.Queued
+	hints  Hints
 
 	// Taken sets these if the entry was delivered as it was sent.
 	delivery place
@@ -41,7 +42,7 @@ func (r *records) Taken(ctx context.Context) (_ *gather.Taken, err error) {
 	}
 	run := r.delivered[lane]
 	if !run.Has(number) {
-		if run, _, err = r.findDelivery(ctx, lane, number, r.through[lane], r.Inbox.Epoch); err != nil {
+		if run, _, err = r.findDeliveryNear(ctx, lane, number, r.through[lane], r.Inbox.Epoch, r.hints.DeliveredIn); err != nil {
 			return nil, fmt.Errorf("%s has consumed %s, but the delivery was not found: %w", r.Destination.Title, r.id(), err)
 		}
 	}
@@ -157,7 +158,11 @@ func (r *records) orderFee(ctx context.Context) (_ transfer.OrderFee, err error)
 	fees, isKnown := r.ownFees[r.entry.Tx]
 	if !isKnown {
 		fees, err = r.fees.Get(ctx, r.entry.Block, func() (orderFees, error) {
-			logs, err := v.RPC.Logs(ctx, reading.Between(reading.Filter(v.Ends(), bridge.FeesPaidTopic), r.entry.Block, r.entry.Block))
+			var err error
+			logs, isThere := r.windows[outbox].logsIn(r.entry.Block, bridge.FeesPaidTopic)
+			if !isThere {
+				logs, err = v.RPC.Logs(ctx, reading.Between(reading.Filter(v.Ends(), bridge.FeesPaidTopic), r.entry.Block, r.entry.Block))
+			}
 			events, undecoded := v.Decode(logs)
 			return feesIn(events), errors.Join(err, undecoded)
 		})

@@ -36,6 +36,10 @@ type Snapshot struct {
 	// through is the last entry of each lane that the request is about, so that one read can fetch many.
 	through [protocol.Lanes]uint64
 
+	// windows has the logs that need no request, and decoded the events that were last taken from them.
+	windows [boxes]window
+	decoded [boxes][protocol.Lanes][]bridge.Run
+
 	outboxLogs      [protocol.Lanes]*reading.LaneLog
 	inboxLogs       map[laneEpoch]*reading.LaneLog
 	queued          [protocol.Lanes]queuedChunks    // the last that were read from a known block
@@ -99,9 +103,23 @@ func (s *Snapshot) Status() bridge.DirectionStatus {
 	return bridge.DirectionStatus{Source: s.Outbox, Destination: s.Inbox}
 }
 
+// recent returns the event that holds an entry, if its window has it.
+func (s *Snapshot) recent(in box, lane int, number uint64) (_ bridge.Run, isThere bool) {
+	runs, has := &s.decoded[in][lane], func(run bridge.Run) bool { return run.Has(number) }
+	if !slices.ContainsFunc(*runs, has) {
+		*runs = s.windows[in].runs([boxes]bridge.Bridge{s.Source.Bridge, s.Destination.Bridge}[in], in, lane, number)
+	}
+	if i := slices.IndexFunc(*runs, has); i >= 0 {
+		return (*runs)[i], true
+	}
+	return bridge.Run{}, false
+}
+
 // run returns the Queued event that holds an entry. A block other than zero is where the entry is known to be.
 func (s *Snapshot) run(ctx context.Context, lane int, number, block uint64) (bridge.Run, error) {
-	if block == 0 {
+	if run, isThere := s.recent(outbox, lane, number); isThere {
+		return run, nil
+	} else if block == 0 {
 		return s.outboxLogs[lane].Find(ctx, number, s.through[lane])
 	}
 	cached, chunk := &s.queued[lane], protocol.ChunkOf(number)
@@ -170,6 +188,9 @@ func (s *Snapshot) hasDiverged(ctx context.Context, entry bridge.Queued) (bool, 
 // sentThrough returns a lane of the outbox as it was after so many entries. The lane must have more.
 func (s *Snapshot) sentThrough(ctx context.Context, lane int, count uint64) (bridge.Tally, error) {
 	return s.Source.Tallies.Get(ctx, reading.EntryID{Lane: lane, Number: count}, func() (bridge.Tally, error) {
+		if run, isThere := s.recent(outbox, lane, count+1); isThere {
+			return run.At(count), nil
+		}
 		run, err := s.outboxLogs[lane].Find(ctx, count+1, 0)
 		if err != nil {
 			return bridge.Tally{}, err

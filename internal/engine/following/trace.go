@@ -15,8 +15,10 @@ import (
 
 // tracer follows transfers for one request. It takes a snapshot of each direction when that is first needed.
 type tracer struct {
-	client    *Follower
-	views     reading.Views
+	client *Follower
+	views  reading.Views
+	// windows has the logs that a Forward has read of those views.
+	windows   [len(protocol.Sides)]window
 	snapshots map[protocol.Direction]*Snapshot
 	// lacksEntries means that a delivery has used numbers which the source does not show.
 	lacksEntries bool
@@ -40,6 +42,7 @@ func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s
 	if err != nil {
 		return nil, err
 	}
+	s.windows = [boxes]window{outbox: tr.windows[direction.Source()], inbox: tr.windows[direction.Destination()]}
 	if tr.snapshots == nil {
 		tr.snapshots = map[protocol.Direction]*Snapshot{}
 	}
@@ -64,8 +67,12 @@ func (tr *tracer) noTransfer(on *reading.View, tx transfer.Tx) error {
 }
 
 // trace describes an entry of an outbox, and its refund or its second leg if it has one.
-func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (_ transfer.Transfer, err error) {
-	r := &records{tracer: tr, entry: entry}
+func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (transfer.Transfer, error) {
+	return tr.traceWith(ctx, direction, entry, Hints{})
+}
+
+func (tr *tracer) traceWith(ctx context.Context, direction protocol.Direction, entry bridge.Queued, hints Hints) (_ transfer.Transfer, err error) {
+	r := &records{tracer: tr, entry: entry, hints: hints}
 	if r.Snapshot, err = tr.snapshot(ctx, direction); err != nil {
 		return transfer.Transfer{}, err
 	}

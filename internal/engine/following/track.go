@@ -29,15 +29,26 @@ type Tracked struct {
 	IsUnlikely bool
 	// Since is a block soon after which it was sent, or zero.
 	Since uint64
+	// IsOverdue means that it should be in a block by now, so only the contracts' state may show that it is in none.
+	IsOverdue bool
 	// ID and Block say where it was last seen, if anywhere, which saves a search.
 	ID    transfer.ID
 	Block uint64
+	Hints
 	// Parked is set by Track while it is a debt, or has been one. Pass it again, and no old logs are needed.
 	Parked *Parked
 }
 
+// Hints are blocks of a payment's destination that save a search. Each may be zero.
+type Hints struct {
+	// DeliveredIn and FilledIn are where it was last seen so.
+	DeliveredIn, FilledIn uint64
+	// UnsentAt is a final one at which nothing had been signed for it.
+	UnsentAt uint64
+}
+
 // Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
-// block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports are void.
+// block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports that it has made stand.
 // The answers are as of the blocks of the last Advance, which must reach least.
 //
 // Unless it is nil, last is the Watch of the same payments. Those of a lane that it shows to be unchanged are not reported.
@@ -45,7 +56,7 @@ func (t *Tracker) Track(
 	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, last *Watch, report func(int, *transfer.Transfer),
 ) (*Watch, error) {
 	ledgers, now := t.ledgers(), time.Now()
-	tr := &tracking{tracer: &tracer{client: t.client, lastLedgers: &t.last}, side: source, payments: payments, now: now}
+	tr := &tracking{tracer: &tracer{client: t.client, lastLedgers: t.last}, side: source, payments: payments, now: now}
 	var blocks [len(protocol.Sides)]transfer.Block
 	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
 	for _, side := range protocol.Sides {
@@ -55,7 +66,7 @@ func (t *Tracker) Track(
 		} else if v != nil {
 			blocks[side] = transfer.Block{Number: v.Head.Number, Hash: v.Head.Hash, Time: v.Head.Time}
 		}
-		tr.views[side] = v
+		tr.views[side], tr.windows[side] = v, ledgers[side].logs
 	}
 	watch, isUnchanged := resume(last, ledgers[source].state.Limits(), &ledgers, now)
 	tr.watch = watch
@@ -151,7 +162,7 @@ func (tr *tracking) traceAt(ctx context.Context, s *Snapshot, at spot) (found tr
 		return found, false, nil
 	}
 	tr.omitsFees = p.FeeTo == common.Address{}
-	if found, err = tr.trace(ctx, tr.side.Outbound(), entry); err == nil {
+	if found, err = tr.traceWith(ctx, tr.side.Outbound(), entry, p.Hints); err == nil {
 		err = tr.noteDebt(ctx, p, &found)
 	}
 	if found.OrderFee != nil && found.OrderFee.Recipient != p.FeeTo {
@@ -169,14 +180,8 @@ func lastChainOf(e protocol.Entry) uint64 {
 
 // locate finds payments by their references. It reports those that are in no outbox, and returns the others.
 func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ error) {
-	v, asked := tr.views[tr.side], make([]reading.Claim, len(indexes))
-	since, isNew := uint64(0), true
-	for n, i := range indexes {
-		isNew = isNew && !tr.payments[i].ID.Valid()
-		asked[n].OwnRef = reading.OwnRef{Owner: tr.payments[i].From, Hash: tr.payments[i].Ref}
-		lower(&since, tr.payments[i].Since)
-	}
-	found, err := v.LookUpSince(ctx, asked, since, isNew)
+	v := tr.views[tr.side]
+	found, err := tr.lookUp(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
@@ -204,4 +209,27 @@ func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ e
 		}
 	}
 	return seen, nil
+}
+
+// lookUp returns what has paid the references of some payments. It asks the nodes only about those of which the window cannot tell.
+func (tr *tracking) lookUp(ctx context.Context, indexes []int) ([]reading.Claim, error) {
+	v, logs, since := tr.views[tr.side], &tr.windows[tr.side], uint64(0)
+	found := make([]reading.Claim, len(indexes))
+	for n, i := range indexes {
+		found[n].OwnRef = reading.OwnRef{Owner: tr.payments[i].From, Hash: tr.payments[i].Ref}
+		lower(&since, tr.payments[i].Since)
+	}
+	logs.findPayments(v.Bridge, found, since-min(since, keptHeads)) // A reorg can move a payment to an earlier block.
+	var asked []reading.Claim
+	var places []int
+	for n, i := range indexes {
+		if p := &tr.payments[i]; found[n].Payment == nil && (p.IsOverdue || p.ID.Valid() || !logs.hasAllAfter(p.Since)) {
+			asked, places = append(asked, found[n]), append(places, n)
+		}
+	}
+	asked, err := v.LookUpSince(ctx, asked, since)
+	for i := range asked {
+		found[places[i]] = asked[i]
+	}
+	return found, err
 }

@@ -26,7 +26,7 @@ type Tracker struct {
 	client *Follower
 	mu     sync.Mutex
 	sides  trackedLedgers
-	last   lastLedgers
+	last   *lastLedgers
 }
 
 type trackedLedgers [len(protocol.Sides)]trackedLedger
@@ -38,13 +38,14 @@ type trackedLedger struct {
 	heads []ethrpc.Header // of the view's branch, oldest first
 	forks []uint64        // for each reorg, a height below which it changed nothing
 	debts debtMark
+	logs  window // empty, except in a Forward
 }
 
 // debtMark changes whenever a debt is paid, struck or restored.
 type debtMark struct{ payments, correctedAt uint64 }
 
 // NewTracker returns a Tracker that has seen no block.
-func (c *Follower) NewTracker() *Tracker { return &Tracker{client: c} }
+func (c *Follower) NewTracker() *Tracker { return &Tracker{client: c, last: new(lastLedgers)} }
 
 func (t *Tracker) ledgers() trackedLedgers {
 	t.mu.Lock()

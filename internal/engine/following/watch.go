@@ -27,6 +27,7 @@ type laneWatch struct {
 		forks   int    // how many reorgs the answers have taken in
 	}
 	debts    *debtMark
+	fillFrom uint64 // the first block of Brindle that may have a fill which the answers lack
 	reviewAt time.Time
 }
 
@@ -90,6 +91,9 @@ func (w *laneWatch) due(lane int, ledgers *trackedLedgers, now time.Time) Urgenc
 			slices.ContainsFunc(l.forks[awaited.forks:], undoes) {
 			return Moved
 		}
+		if protocol.Side(side) == protocol.Brindle && reached(w.fillFrom, l.view.Head.Number) && l.logs.mayHaveFillFrom(w.fillFrom) {
+			return Moved
+		}
 		if w.reviewAt.IsZero() && reached(awaited.signsAt, l.view.Head.Number) {
 			w.reviewAt = now.Add(ReviewAfter)
 		}
@@ -126,7 +130,7 @@ func (w *laneWatch) add(t *transfer.Transfer, ledgers *trackedLedgers, now time.
 	case t.Fill != nil:
 		w.awaitFinal(protocol.Brindle, &t.Fill.Tx)
 	case t.Offer != nil && t.Destination == nil && !t.Ended() && int64(brindle.view.Head.Time) <= t.Offer.FillBy.Unix():
-		lower(&w.sides[protocol.Brindle].height, brindle.view.Head.Number+1)
+		w.fillFrom, w.sides[protocol.Brindle].restsOn = brindle.view.Head.Number+1, brindle.view.Head.Number
 	case t.Onward != nil && !t.Onward.ForwardBy.IsZero() && !t.Final():
 		lower(&w.sides[protocol.Ashgrove].height, ashgrove.view.Head.Number+1)
 		if t.Onward.Deposit != nil && t.Reason != transfer.ForDepth && t.Stage != transfer.Owed { // Nothing here follows the last ledger's blocks.

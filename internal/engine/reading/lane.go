@@ -42,6 +42,14 @@ func (l *LaneLog) newReader() *bridge.LaneReader {
 	return l.Contract.InboxLane(l.Lane, 0)
 }
 
+// Hint says in which block an entry was last seen. A wrong one costs a round trip.
+func (l *LaneLog) Hint(number, block uint64) {
+	if l.reader == nil {
+		l.reader = l.newReader()
+	}
+	l.reader.Hint(number, block)
+}
+
 // Find returns the run that holds an entry. It reads ahead toward entry through, which the caller will ask for later.
 func (l *LaneLog) Find(ctx context.Context, number, through uint64) (bridge.Run, error) {
 	if i := sort.Search(len(l.page), func(i int) bool { return l.page[i].End.Count >= number }); i < len(l.page) && l.page[i].Has(number) {

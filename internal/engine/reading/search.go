@@ -191,6 +191,16 @@ func eachUse(contracts bridge.Bridge, log *types.Log, note func(used OwnRef, use
 	return err
 }
 
+// PaidIn returns the references that a Queued or a Paid event has paid.
+func PaidIn(contracts bridge.Bridge, log *types.Log) (paid []Claim, _ error) {
+	err := eachUse(contracts, log, func(used OwnRef, _ uint64, payment *Payment, entry EntryID) {
+		if used.Hash != (common.Hash{}) {
+			paid = append(paid, Claim{OwnRef: used, Use: Use{State: Paid, Payment: payment}, Entry: entry})
+		}
+	})
+	return paid, err
+}
+
 // refInGroup returns the reference of a group's payment, or zero if it has none.
 func refInGroup(first common.Hash, texts []byte, index int) common.Hash {
 	switch {

@@ -23,8 +23,7 @@ const (
 //
 // A look-up goes back from a window's last use, so for a busy sender it reads every block since the payment, and the later it
 // is asked the more it costs. This goes forward from the sending instead, and reads a block once for all its callers.
-// With mayBeLate, no state is read while a batch is on its way, so a use can be missed for up to AwaitedBlocks.
-func (v *View) LookUpSince(ctx context.Context, asked []Claim, since uint64, mayBeLate bool) ([]Claim, error) {
+func (v *View) LookUpSince(ctx context.Context, asked []Claim, since uint64) ([]Claim, error) {
 	found := slices.Clone(asked)
 	var sought []*Claim
 	for i := range found {
@@ -44,12 +43,6 @@ func (v *View) LookUpSince(ctx context.Context, asked []Claim, since uint64, may
 			return nil, err
 		}
 		sought = slices.DeleteFunc(sought, block.pays)
-	}
-	if mayBeLate && len(sought) == len(found) && v.Head.Number <= since+AwaitedBlocks {
-		for i := range found {
-			found[i].State = Unused
-		}
-		return found, nil
 	}
 	left := slices.DeleteFunc(slices.Clone(found), func(one Claim) bool { return one.Payment != nil })
 	left, err := v.LookUpBehind(ctx, left)

@@ -44,7 +44,8 @@ type retries struct {
 //
 // An order that has been sent is public, and anyone can have it paid until its time is up. So one that the ledger passes over stays
 // in its batch until then. It is sent again only after a trial run has succeeded, and only a few times.
-func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, since uint64, reports Reports) {
+// isAwaited reports whether any of the orders is expected in a coming block.
+func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, since uint64, reports Reports) (isAwaited func() bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers), since: since, precursors: s.precursors(offers)}
@@ -54,6 +55,7 @@ func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, since uint64, repo
 		s.carried[o.order.From] = append(s.carried[o.order.From], o)
 	}
 	go c.run(ctx)
+	return func() bool { return slices.ContainsFunc(offers, func(o *Offer) bool { return o.isPending.Load() }) }
 }
 
 func (s *Sponsor) forget(o *Offer) {
@@ -197,7 +199,7 @@ func (c *carriage) look(ctx context.Context, at *reading.View) (isDone bool, _ e
 	if slices.ContainsFunc(asked, func(o *Offer) bool { return o.order.compact == nil }) {
 		since = 0
 	}
-	found, err := at.LookUpSince(ctx, claimsOfOffers(asked), since, false)
+	found, err := at.LookUpSince(ctx, claimsOfOffers(asked), since)
 	if err != nil {
 		return false, err
 	}

@@ -103,6 +103,14 @@ func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	return nil
 }
 
+// Awaits reports whether a batch that has been added was in no block when the ledger was last read.
+func (ch *Chain) Awaits(link reading.LinkHash) bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	own := slices.IndexFunc(ch.open, func(b *openBatch) bool { return b.hash == link })
+	return own >= 0 && !slices.ContainsFunc(ch.open[own:], func(b *openBatch) bool { return b.hash == ch.ran })
+}
+
 // EmptyBatch returns a batch without orders that follows all that have been added, and how many such ones the ledger still lacks.
 // It runs even while the bridge is paused. To let it, a batch ahead of it that the ledger rejects goes without its orders.
 func (ch *Chain) EmptyBatch(ctx context.Context) (_ LinkedBatch, waiting int, _ error) {

@@ -29,7 +29,7 @@ func TestABusySendersBatchesAreFoundWithOneReadOfEachBlock(t *testing.T) {
 		for i, payment := range sent {
 			at := must.Get(w.Client.Ledgers[protocol.Brindle].Look(w.ctx))
 			asked := []reading.Claim{reading.ClaimOf(enginetest.Alice.Address(), reading.Number(transfer.WindowSeries, 10*uint64(i)))}
-			found := must.Get(at.LookUpSince(w.ctx, asked, payment.MinBlock[protocol.Brindle]-1, false))
+			found := must.Get(at.LookUpSince(w.ctx, asked, payment.MinBlock[protocol.Brindle]-1))
 			if found[0].State != reading.Paid || found[0].Payment.Tx != payment.Tx {
 				w.t.Errorf("order %d: %s", i, found[0].Use)
 			}

@@ -21,7 +21,9 @@ type Carrier interface {
 	// Carry starts to send a sealed batch, and returns at once. The carrier sends it again whenever the ledger lacks it,
 	// until final blocks show for each member that it is paid, or that nothing signed for this batch can pay it.
 	// It then calls done with the Seq of the unpaid members, which go back to their queue. Nothing else but ctx ends it.
-	Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64))
+	//
+	// isAwaited reports, without a request, whether the batch is waiting for a block. It is called from any goroutine.
+	Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64)) (isAwaited func() bool)
 }
 
 // Plan says what to do with some queued payments. Those that it does not name stay queued.

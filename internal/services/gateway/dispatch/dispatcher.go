@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,7 @@ type Dispatcher struct {
 	isLeader  atomic.Bool
 	gaveWayAt atomic.Pointer[time.Time]
 	startedAt time.Time
+	looked    [len(protocol.Sides)]service.Wake              // poked after each look at a ledger
 	reachedAt [len(protocol.Sides)]atomic.Pointer[time.Time] // when each ledger last showed a current block
 }
 
@@ -57,7 +59,10 @@ func New(options Options) *Dispatcher {
 	if options.Screen != nil {
 		options.Screen = hook.ask
 	}
-	return &Dispatcher{options: options, hook: hook, startedAt: time.Now(), tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
+	return &Dispatcher{
+		options: options, hook: hook, startedAt: time.Now(), tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry),
+		looked: [...]service.Wake{service.NewWake(), service.NewWake()},
+	}
 }
 
 // IsLeader reports whether this replica believes that it has the lease.
@@ -71,7 +76,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 		watchers.Go(func() {
 			repeat(ctx, d.options.Log.With("ledger", d.options.Client.Deployment.Name(side)), lookEvery, func(ctx context.Context) error {
 				err := d.tracker.Advance(ctx, side)
-				if err == nil {
+				if d.looked[side].Poke(); err == nil {
 					d.reachedAt[side].Store(new(time.Now()))
 				}
 				return err
@@ -88,4 +93,12 @@ func repeat(ctx context.Context, log *slog.Logger, interval time.Duration, step 
 		defer cancel()
 		return step(ctx)
 	})
+}
+
+// afterStep returns the context in which a step stores its progress. If the step has run out of time, that has time of its own.
+func afterStep(ctx context.Context) (context.Context, context.CancelFunc) {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		ctx = context.WithoutCancel(ctx)
+	}
+	return context.WithTimeout(ctx, silenceLimit)
 }

@@ -23,7 +23,7 @@ const (
 type errand int
 
 const (
-	toFindInBlock errand = iota // Sealing may wait for these.
+	toFindInBlock errand = iota
 	toCatchUp
 	toReview
 	toFollowOnward // These wait for another route's nodes.
@@ -40,17 +40,15 @@ type follower struct {
 	queue store.Queue
 
 	mu         sync.Mutex
-	open       []*followed         // roughly oldest first
-	flying     map[int64]*followed // by number
+	open       []*followed // roughly oldest first
 	visiting   [errands]int
 	reviewedAt time.Time
 }
 
 // followed is an open batch.
 type followed struct {
-	number  int64
-	size    int
-	takenAt time.Time
+	number   int64
+	unsentAt uint64 // a final block of Brindle from before it was sealed, unless it is inherited
 	findings
 	isStale       bool // It has changed since its last visit began.
 	isVisited     bool
@@ -61,9 +59,9 @@ type followed struct {
 
 // findings are what a visit leaves behind.
 type findings struct {
-	watch      *following.Watch // nil once every member has ended, and until an inherited batch is reviewed
-	isInFlight bool
-	isOnward   bool // A block has an onward member.
+	watch    *following.Watch // nil once every member has ended, and until an inherited batch is reviewed
+	isUnseen bool             // No member has been seen in a block.
+	isOnward bool             // A block has an onward member.
 	// hasUnwatched means that a member was passed over. Its watch does not show when a retry pays it.
 	hasUnwatched bool
 	// lacksOrder means that a customer's order in it is in no block. If the batch counts as carried, a reorg has dropped it: isDropped.
@@ -76,25 +74,6 @@ func (f *follower) add(b *followed) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.open = append(f.open, b)
-	f.noteFlight(b)
-}
-
-// inFlight sums up the batches that are waiting for a block.
-func (f *follower) inFlight() (sum flight) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, b := range f.flying {
-		sum.batches, sum.payments, sum.longest = sum.batches+1, sum.payments+b.size, max(sum.longest, time.Since(b.takenAt))
-	}
-	return sum
-}
-
-// noteFlight takes in whether a batch is in flight. The caller holds mu.
-func (f *follower) noteFlight(b *followed) {
-	if delete(f.flying, b.number); b.isInFlight {
-		f.flying[b.number] = b
-	}
-	f.metrics.inFlight.WithLabelValues(f.queue.String()).Set(float64(len(f.flying)))
 	f.metrics.open.WithLabelValues(f.queue.String()).Set(float64(len(f.open)))
 }
 
@@ -129,18 +108,19 @@ func (f *follower) noteCarried(b *followed, hasLeavers bool) {
 
 // run visits batches until ctx ends.
 func (f *follower) run(ctx context.Context) {
+	f.blocks.await(ctx, f.queue)
 	again := service.NewWake()
 	service.Loop(ctx, f.options.Log.With("task", "follow", "queue", f.queue.String()), again, reviewEvery, func(ctx context.Context) (failure error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		var doubtful *followed // that which has waited longest
-		now, final := time.Now(), f.tracker.Final()
+		now, final := time.Now(), f.blocks.Final()
 		for _, b := range f.open {
 			if b.failure != nil {
 				failure = b.failure
 			}
 			switch urgency := f.urgencyOf(b, now); {
-			case urgency == following.Moved && b.isInFlight:
+			case urgency == following.Moved && b.isUnseen:
 				f.begin(ctx, b, toFindInBlock, again)
 			case urgency != following.Unchanged && b.isOnward:
 				f.begin(ctx, b, toFollowOnward, again)
@@ -171,7 +151,7 @@ func (f *follower) urgencyOf(b *followed, now time.Time) following.Urgency {
 	case b.watch == nil:
 		return following.Doubtful
 	}
-	return f.tracker.Due(b.watch, now)
+	return f.blocks.Due(b.watch, now)
 }
 
 // begin starts a visit, if its errand has a visitor to spare. The caller holds mu.
@@ -188,8 +168,8 @@ func (f *follower) begin(ctx context.Context, b *followed, why errand, again ser
 	f.tasks.Go(func() {
 		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
-		final := f.tracker.Final()
-		found, err := f.visit(step, b.number, last)
+		final := f.blocks.Final()
+		found, err := f.visit(step, b.number, b.unsentAt, last)
 		if found.isDropped && f.carriers[f.queue] != nil {
 			f.carryAgain(ctx, b.number)
 		}
@@ -212,5 +192,5 @@ func (f *follower) conclude(b *followed, why errand, found findings, err error) 
 	}
 	b.isStale = b.isStale || b.isJustCarried && found.lacksOrder
 	b.findings = found
-	f.noteFlight(b)
+	f.metrics.open.WithLabelValues(f.queue.String()).Set(float64(len(f.open)))
 }

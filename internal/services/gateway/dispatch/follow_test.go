@@ -266,7 +266,7 @@ func TestALaneIsNotReadAgainWhenOthersOfItsBatchMove(t *testing.T) {
 		w.start("a")
 		w.succeed(w.accept(requests...)...)
 		w.With(func(*audittest.World) {
-			if deliveries != 2*len(requests) { // when it is made, and when it is final
+			if deliveries != len(requests) {
 				w.Errorf("three deliveries were read %d times", deliveries)
 			}
 		})

@@ -16,8 +16,7 @@ import (
 
 const (
 	// headsPerPage is how many open batches one query lists.
-	headsPerPage        = 4_000
-	reportFollowedEvery = 2 * time.Second
+	headsPerPage = 4_000
 )
 
 // leader is a Dispatcher during one term.
@@ -28,7 +27,8 @@ type leader struct {
 	tasks     sync.WaitGroup
 	carriers  [len(store.Queues)]Carrier
 	followers [len(store.Queues)]*follower
-	shares    [len(protocol.Sides)]shares
+	flights   flights
+	blocks    blocks
 	// inheriting counts the carriers whose inherited batches are not all followed yet.
 	inheriting atomic.Int64
 	doubts     int64 // as recheck last counted them
@@ -45,9 +45,9 @@ type carried struct {
 }
 
 func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *leader {
-	l := &leader{Dispatcher: d, term: term, end: end}
+	l := &leader{Dispatcher: d, term: term, end: end, flights: flights{byNumber: map[int64]*sentBatch{}}}
 	for _, queue := range store.Queues {
-		l.followers[queue] = &follower{leader: l, queue: queue, flying: map[int64]*followed{}}
+		l.followers[queue] = &follower{leader: l, queue: queue}
 	}
 	return l
 }
@@ -57,6 +57,8 @@ func (l *leader) start(ctx context.Context) error {
 	carriers, err := l.options.Carriers(ctx, l.term)
 	if err != nil {
 		return err
+	} else if err := l.readBlocks(ctx); err != nil {
+		return fmt.Errorf("read where the last leader stopped: %w", err)
 	}
 	for _, carrier := range carriers {
 		for _, queue := range carrier.Queues() {
@@ -106,9 +108,7 @@ func (l *leader) start(ctx context.Context) error {
 	if len(l.options.Client.Network) > 1 {
 		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "recheck"), recheckEvery, l.recheckOnward) })
 	}
-	if l.options.Followed != nil {
-		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), reportFollowedEvery, l.reportFollowed) })
-	}
+	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), saveCursorEvery, l.saveCursor) })
 	return nil
 }
 
@@ -126,17 +126,6 @@ func (l *leader) takeOver(ctx context.Context, numbers []int64) error {
 	}
 	l.inheriting.Add(-1)
 	return nil
-}
-
-func (l *leader) reportFollowed(ctx context.Context) error {
-	if l.inheriting.Load() > 0 {
-		return nil
-	}
-	final := l.tracker.Final()
-	for _, f := range l.followers {
-		f.lowerToFollowed(&final)
-	}
-	return l.options.Followed(ctx, final)
 }
 
 // inherit follows the open batches that are carried, and returns the numbers of the others.
@@ -164,12 +153,13 @@ func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
 // take has batches that are on disk sent and followed. Only those that are expected in a block are urgent.
 func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {
 	for _, batch := range batches {
-		b := &followed{number: batch.Number, size: len(batch.Members), takenAt: time.Now(), findings: findings{isInFlight: isInFlight(batch)}}
+		b := &followed{number: batch.Number, findings: findings{isUnseen: isUnseen(batch)}}
 		if slices.ContainsFunc(batch.Members, isExpected) {
-			b.watch, b.isStale = l.tracker.NextBlock(batch.Queue.Source()), areInherited || batch.IsCarried
+			b.watch, b.isStale = l.blocks.NextBlock(batch.Queue.Source()), areInherited || batch.IsCarried
 		}
 		if !areInherited {
 			b.final = l.tracker.Final() // Nothing has been signed for it.
+			b.unsentAt = b.final[protocol.Brindle]
 		}
 		l.followers[batch.Queue].add(b)
 		if !batch.IsCarried {
@@ -181,7 +171,7 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 func (l *leader) carry(ctx context.Context, batch store.Batch) {
 	number, queue := batch.Number, batch.Queue
 	save := func(ctx context.Context, number int64, unpaid []int64) error {
-		if len(unpaid) > 0 && !queue.IsSponsored() {
+		if l.flights.remove(number); len(unpaid) > 0 && !queue.IsSponsored() {
 			asOf, err := l.options.Client.FinalAsOf(ctx, queue.Source())
 			if err == nil {
 				err = l.term.NoteReturns(ctx, number, unpaid, asOf)
@@ -192,7 +182,7 @@ func (l *leader) carry(ctx context.Context, batch store.Batch) {
 		}
 		return l.term.Carried(ctx, number, unpaid)
 	}
-	l.carriers[queue].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) })
+	l.flights.add(batch, l.carriers[queue].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, save}) }))
 }
 
 // release puts some members back in their queue, while their batch still has others to send.

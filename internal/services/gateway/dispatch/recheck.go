@@ -54,7 +54,9 @@ func Recheck(ctx context.Context, nodes *sending.Client, tracker *following.Trac
 		if hasMore = len(page) == store.EndsAtOnce; errors.Is(err, errNewer) {
 			hasMore, err = false, nil
 		}
-		err = errors.Join(err, db.AddCheckpoint(ctx, store.Checkpoint{Event: checked.Event, Blocks: branches.Final}))
+		saving, cancel := afterStep(ctx)
+		err = errors.Join(err, db.AddCheckpoint(saving, store.Checkpoint{Event: checked.Event, Blocks: branches.Final}))
+		cancel()
 	}
 	return err
 }
@@ -238,7 +240,7 @@ func Look(ctx context.Context, tracker *following.Tracker, batch store.Batch) ([
 }
 
 func (l *leader) recheck(ctx context.Context) error {
-	failure := Recheck(ctx, l.options.Client, l.tracker, l.options.Store)
+	failure := Recheck(ctx, l.options.Client, l.blocks.Tracker, l.options.Store)
 	for _, side := range protocol.Sides {
 		failure = errors.Join(failure, DoubtLateOrphans(ctx, l.options.Client, l.tracker, l.options.Store, side))
 	}

@@ -98,5 +98,5 @@ func anchorEnds(ctx context.Context, tracker *following.Tracker, db *store.Store
 }
 
 func (l *leader) recheckOnward(ctx context.Context) error {
-	return RecheckOnward(ctx, l.options.Client, l.tracker, l.options.Store)
+	return RecheckOnward(ctx, l.options.Client, l.blocks.Tracker, l.options.Store)
 }

@@ -102,7 +102,8 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
-	flying := q.followers[q.queue].inFlight()
+	flying := q.flights.of(q.queue)
+	q.metrics.inFlight.WithLabelValues(q.queue.String()).Set(float64(flying.batches))
 	head := q.tracker.Head(q.queue.Source())
 	if _, blockTime := q.tracker.Pace(q.queue.Source()); q.pacedFor(head, blockTime).isBusy(flying, blockTime) {
 		return q.setWaiting(ctx, forBlocks)

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -13,17 +11,6 @@ import (
 // A ledger runs the gateway's batches in the order in which they were sealed. Turns in the queue would thus be of little use, if one
 // account's backlog could be sealed many blocks ahead. So an account may have only as much gas in flight as is still free in the next block.
 // One that floods gets half of what the others leave, which is also what a ledger takes without raising its price.
-
-// shares has what each account has in flight on one ledger. The batches of an earlier term are not counted.
-type shares struct {
-	mu     sync.Mutex
-	flying map[int64]sharedBatch // by number
-}
-
-type sharedBatch struct {
-	queue store.Queue
-	gas   map[string]int64 // by account
-}
 
 // gasOf estimates a payment's gas. Small blocks make for short batches, so it has more of its batch's to bear.
 func (p packing) gasOf(one *store.Payment, head ethrpc.Header) int64 {
@@ -54,7 +41,7 @@ func (q *sealer) withinShares(queued []store.Payment) (_ []store.Payment, mayGoO
 		return queued, true
 	}
 	_, blockTime := q.tracker.Pace(side)
-	return admit(queued, q.inFlightByAccount(), roomOf(head.MaxGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, head) })
+	return admit(queued, q.flights.gasOn(side), roomOf(head.MaxGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, head) })
 }
 
 // admit takes payments that are in turn, and adds their gas to what their accounts have in flight. An account that has none may always send one.
@@ -76,49 +63,22 @@ func admit(queued []store.Payment, flying map[string]int64, room int64, gasOf fu
 	return admitted, mayGoOn
 }
 
-func (q *sealer) inFlightByAccount() map[string]int64 {
-	s, sums := &q.shares[q.queue.Source()], map[string]int64{}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for number, b := range s.flying {
-		if !q.followers[b.queue].isFlying(number) {
-			delete(s.flying, number)
-			continue
-		}
-		for account, gas := range b.gas {
-			sums[account] += gas
-		}
-	}
-	return sums
-}
-
-func (f *follower) isFlying(number int64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.flying[number] != nil
-}
-
-// countShares takes in the batches that some payments have been sealed in, once they are followed.
+// countShares takes in the batches that some payments have been sealed in, once they are being sent.
 func (q *sealer) countShares(sealed []store.Batch, of []store.Payment) {
 	if !q.term.HasAccounts() {
 		return
 	}
-	s, head, bySeq := &q.shares[q.queue.Source()], q.tracker.Head(q.queue.Source()), make(map[int64]*store.Payment, len(of))
+	head, bySeq := q.tracker.Head(q.queue.Source()), make(map[int64]*store.Payment, len(of))
 	for i := range of {
 		bySeq[of[i].Seq] = &of[i]
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, b := range slices.DeleteFunc(slices.Clone(sealed), func(b store.Batch) bool { return b.IsCarried }) {
-		one := sharedBatch{b.Queue, map[string]int64{}}
+	for _, b := range sealed {
+		gas := map[string]int64{}
 		for i := range b.Members {
 			if p := bySeq[b.Members[i].Seq]; p != nil {
-				one.gas[p.Account] += q.gasOf(p, head)
+				gas[p.Account] += q.gasOf(p, head)
 			}
 		}
-		if s.flying == nil {
-			s.flying = map[int64]sharedBatch{}
-		}
-		s.flying[b.Number] = one
+		q.flights.charge(b.Number, gas)
 	}
 }

@@ -23,8 +23,12 @@ type stub struct {
 	act   func()
 }
 
-func (s stub) Queues() []store.Queue                             { return []store.Queue{s.queue} }
-func (s stub) Carry(context.Context, store.Batch, func([]int64)) { s.act() }
+func (s stub) Queues() []store.Queue { return []store.Queue{s.queue} }
+func (s stub) Carry(context.Context, store.Batch, func([]int64)) func() bool {
+	s.act()
+	return func() bool { return true }
+}
+
 func (s stub) Plan(context.Context, store.Queue, []store.Payment) (dispatch.Plan, error) {
 	s.act()
 	return dispatch.Plan{}, nil

@@ -56,12 +56,6 @@ func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) tim
 	return now.Add(-ago)
 }
 
-// flight is the batches of a queue that are in no block.
-type flight struct {
-	batches, payments int
-	longest           time.Duration // that one has waited
-}
-
 // isBusy reports whether sealing must wait, so that the rest of a backlog can still be cancelled. The short batches of a block and some seconds may always be in flight.
 // More may while the ledger takes them in good time.
 func (p packing) isBusy(f flight, blockTime time.Duration) bool {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,9 +16,9 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed. With the last visit's Watch,
-// it asks only about the lanes that have moved.
-func (l *leader) visit(ctx context.Context, number int64, last *following.Watch) (findings, error) {
+// visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed, even if it fails half way.
+// With the last visit's Watch, it asks only about the lanes that have moved.
+func (l *leader) visit(ctx context.Context, number int64, unsentAt uint64, last *following.Watch) (findings, error) {
 	batch, debts, err := l.options.Store.BatchWithDebts(ctx, number)
 	if err != nil {
 		return findings{}, fmt.Errorf("read batch %d: %w", number, err)
@@ -26,6 +27,9 @@ func (l *leader) visit(ctx context.Context, number int64, last *following.Watch)
 	size := len(batch.Members)
 	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return !m.IsFollowed() })
 	tracked, least := trackedOf(batch, members, debts)
+	for i := range tracked {
+		tracked[i].UnsentAt = unsentAt
+	}
 	isStranded, err := l.cannotRunAgain(ctx, batch, members, &least)
 	if err != nil {
 		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
@@ -33,7 +37,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *following.Watch)
 	explainer, _ := l.carriers[batch.Queue].(Explainer)
 	var news []store.Report
 	deployment, counts := l.options.Client.Config().Deployment, map[payments.Status]int{}
-	watch, err := l.tracker.Track(ctx, batch.Queue.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
+	watch, err := l.blocks.Track(ctx, batch.Queue.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
 		m, seen := &members[i], payment.Seen{Progress: payment.ProgressOf(t), IsStranded: isStranded}
 		if seen.Status == payments.Sending && explainer != nil {
 			seen.Reason = explainer.Obstacle(m.Seq)
@@ -47,16 +51,17 @@ func (l *leader) visit(ctx context.Context, number int64, last *following.Watch)
 			counts[step.Status]++
 		}
 	})
-	if err == nil {
-		err = l.keepDebts(ctx, number, debts, members, tracked)
+	saving, cancel := afterStep(ctx)
+	defer cancel()
+	unsaved := l.keepDebts(saving, number, debts, members, tracked)
+	if unsaved == nil && len(news) > 0 {
+		if unsaved = l.term.Record(saving, number, news); unsaved == nil {
+			l.metrics.count(batch.Queue, counts)
+		}
 	}
-	if err == nil && len(news) > 0 {
-		err = l.term.Record(ctx, number, news)
-	}
-	if err != nil {
+	if err = errors.Join(err, unsaved); err != nil {
 		return findings{}, fmt.Errorf("follow batch %d: %w", number, err)
 	}
-	l.metrics.count(batch.Queue, counts)
 	if !slices.ContainsFunc(members, store.Member.IsFollowed) {
 		return findings{}, nil
 	}
@@ -64,7 +69,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *following.Watch)
 	hasUnwatched := slices.ContainsFunc(tracked, func(t following.Tracked) bool { return t.IsUnlikely })
 	lacksOrder := batch.Queue.IsSponsored() && slices.ContainsFunc(members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
 	return findings{
-		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
+		watch: watch, isUnseen: isUnseen(batch) && len(members) == size, hasUnwatched: hasUnwatched,
 		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
 		isOnward: slices.ContainsFunc(members, func(m store.Member) bool { return m.LastChain != 0 && m.Progress.Status != payments.Sending }),
 	}, nil
@@ -97,7 +102,11 @@ func trackedOf(batch store.Batch, members []store.Member, debts store.Debts) (tr
 		m := &members[i]
 		tracked[i] = following.Tracked{
 			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Queue == store.Instant, LastChain: m.LastChain, FeeTo: m.FeeTo,
-			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
+			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block,
+			IsOverdue: batch.IsCarried, Hints: following.Hints{FilledIn: m.Progress.Fill.Tx.Block}, Parked: debts[m.Seq],
+		}
+		if status := m.Progress.Status; m.LastChain == 0 && (status == payments.Delivered || status == payments.Succeeded) {
+			tracked[i].DeliveredIn = m.Progress.Destination.Block
 		}
 		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})
 	}
@@ -127,8 +136,8 @@ func isExpected(m store.Member) bool {
 	return m.Progress.Status == payments.Sending && !isPassedOver(m.Progress) && !m.IsDoubted()
 }
 
-// isInFlight reports whether no block has any of a batch's members, and some are expected in one.
-func isInFlight(b store.Batch) bool {
+// isUnseen reports whether no block has any of a batch's members, and some are expected in one.
+func isUnseen(b store.Batch) bool {
 	isInBlock := func(m store.Member) bool { return m.Progress.Status != payments.Sending }
 	return !b.IsCarried && !slices.ContainsFunc(b.Members, isInBlock) && slices.ContainsFunc(b.Members, isExpected)
 }

@@ -26,6 +26,7 @@ type Link struct {
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
 	roundTrip            atomic.Int64
 	slowBlock            atomic.Uint64
+	onLogs               atomic.Pointer[func(context.Context, ethereum.FilterQuery) error]
 	refuses              atomic.Bool
 	silent, lagging      atomic.Pointer[ledger]
 	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
@@ -52,6 +53,9 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
+
+// OnLogs has a function see each request for logs first, and delay or refuse it.
+func (k *Link) OnLogs(see func(context.Context, ethereum.FilterQuery) error) { k.onLogs.Store(&see) }
 
 // PruneLogs has the nodes refuse every request for the logs of a block that exists now.
 func (k *Link) PruneLogs() {
@@ -218,6 +222,11 @@ func (n node) Code(ctx context.Context, account common.Address, at common.Hash) 
 }
 
 func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if see := n.link.onLogs.Load(); see != nil {
+		if err := (*see)(ctx, query); err != nil {
+			return nil, err
+		}
+	}
 	if slow := n.link.slowBlock.Load(); slow != 0 && n.ledger == &n.link.ledgers.ledgers[protocol.Brindle] &&
 		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
 		<-ctx.Done()

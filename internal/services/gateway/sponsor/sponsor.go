@@ -61,7 +61,7 @@ func (c *Carrier) offer(p store.Payment) *sending.Offer {
 
 // Carry implements dispatch.Carrier. It first reads the orders of a batch that an earlier leader sealed, because the next Plan must
 // know their numbers.
-func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64)) {
+func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64)) (isAwaited func() bool) {
 	var offers []*sending.Offer
 	var inherited []int64
 	for _, m := range batch.Members {
@@ -86,7 +86,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		}
 		inherited = nil
 	}
-	c.sponsor.Carry(ctx, offers, batch.After, sending.Reports{
+	return c.sponsor.Carry(ctx, offers, batch.After, sending.Reports{
 		PassedOver: c.notePassedOver,
 		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },

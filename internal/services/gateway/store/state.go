@@ -70,7 +70,8 @@ type state struct {
 
 	Unrecorded unrecorded `json:",omitzero"`
 
-	Books Books `json:",omitzero"`
+	Books  Books  `json:",omitzero"`
+	Cursor Cursor `json:",omitzero"`
 
 	// Latest is the highest time that a commit has seen, since redate last ended.
 	Latest int64

@@ -247,7 +247,7 @@ func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
 }
 
 // Carry implements dispatch.Carrier.
-func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpaid []int64)) {
+func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpaid []int64)) (isAwaited func() bool) {
 	orders, seqs := make([]sending.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
 	for i := range batch.Members {
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
@@ -276,6 +276,8 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 	if err != nil {
 		panic(fmt.Sprintf("batch %d is not as Plan made it: %v", batch.Number, err))
 	}
+	link := batch.Link.Hash()
+	return func() bool { return c.chain.Awaits(link) }
 }
 
 // reportTrouble logs why the chain cannot send, until ctx ends.
