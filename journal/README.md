@@ -152,6 +152,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [gateway-intake](gateway-intake.md) | One strict pass parses a request. 1,500 + 1,500 a second take 0.5 core with cgo, and 0.8 without. |
 | [gateway-storage](gateway-storage.md) | A payment's row never changes, and takes 408 bytes in place of 3,133. Writes share one lock, which is freed before the sync. |
 | [gateway-dispatch](gateway-dispatch.md) | A lease of 3 s picks the leader, and safety does not depend on it. On slow ledgers, short batches go 1.5 s and 0.6 s before a block. |
+| [following-forwards](following-forwards.md) | The leader reads each block's logs once, from a stored cursor, and describes its payments from those. |
 | [gateway-following](gateway-following.md) | The leader keeps about 150 bytes for each open batch, and reads the batch only when something that it waits for has happened. |
 | [linked-batches](linked-batches.md) | One goroutine sends the chain of batches in order. A payment's tag costs 160 gas. |
 | [gateway-recovery](gateway-recovery.md) | After a lost database, an operator's command cuts the chain and finds payments by their tags. It found 60,000 in under a second. |
