@@ -107,7 +107,7 @@ func (s *Snapshot) Status() bridge.DirectionStatus {
 func (s *Snapshot) recent(in box, lane int, number uint64) (_ bridge.Run, isThere bool) {
 	runs, has := &s.decoded[in][lane], func(run bridge.Run) bool { return run.Has(number) }
 	if !slices.ContainsFunc(*runs, has) {
-		*runs = s.windows[in].runs([boxes]bridge.Bridge{s.Source.Bridge, s.Destination.Bridge}[in], in, lane, number)
+		*runs = s.windows[in].runs(in, lane, number)
 	}
 	if i := slices.IndexFunc(*runs, has); i >= 0 {
 		return (*runs)[i], true

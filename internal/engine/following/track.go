@@ -219,7 +219,7 @@ func (tr *tracking) lookUp(ctx context.Context, indexes []int) ([]reading.Claim,
 		found[n].OwnRef = reading.OwnRef{Owner: tr.payments[i].From, Hash: tr.payments[i].Ref}
 		lower(&since, tr.payments[i].Since)
 	}
-	logs.findPayments(v.Bridge, found, since-min(since, keptHeads)) // A reorg can move a payment to an earlier block.
+	logs.findPayments(found, since-min(since, keptHeads)) // A reorg can move a payment to an earlier block.
 	var asked []reading.Claim
 	var places []int
 	for n, i := range indexes {

@@ -39,6 +39,7 @@ var (
 // window has the logs of some consecutive blocks of one ledger, with no repair among them. It keeps them as they were logged, which takes
 // a tenth of the memory of their entries. A copy is a snapshot, and the zero value has no block.
 type window struct {
+	contracts   bridge.Bridge // only for decoding
 	first, last uint64
 	blocks      []*windowBlock // those that have logs, oldest first
 	bytes       int
@@ -76,6 +77,7 @@ func (w *window) hasAllAfter(block uint64) bool {
 
 // add takes the logs of the next blocks, up to some last one.
 func (w *window) add(contracts bridge.Bridge, logs []types.Log, last uint64, now time.Time) error {
+	w.contracts = contracts
 	for len(logs) > 0 {
 		number, count := logs[0].BlockNumber, 1
 		for count < len(logs) && logs[count].BlockNumber == number {
@@ -161,13 +163,13 @@ func (w *window) cutAfter(block uint64) {
 }
 
 // runs decodes the events of an entry's chunk, in the block that has the entry. It returns none if the window lacks that block.
-func (w *window) runs(contracts bridge.Bridge, in box, lane int, number uint64) (runs []bridge.Run) {
+func (w *window) runs(in box, lane int, number uint64) (runs []bridge.Run) {
 	i := sort.Search(len(w.blocks), func(i int) bool { return w.blocks[i].ends[in][lane].Count >= number })
 	if i == len(w.blocks) {
 		return nil
 	}
 	var logs []types.Log
-	wanted := contracts.ChunkFilter(boxTopics[in], lane, protocol.ChunkOf(number)).Topics
+	wanted := w.contracts.ChunkFilter(boxTopics[in], lane, protocol.ChunkOf(number)).Topics
 	for _, log := range w.blocks[i].logs {
 		isOfChunk := len(log.Topics) >= len(wanted) && slices.Contains(wanted[0], log.Topics[0]) && log.Topics[1] == wanted[1][0] && log.Topics[2] == wanted[2][0]
 		if isOfChunk || in == inbox && slices.Contains(bridge.TableTopics, log.Topics[0]) {
@@ -175,10 +177,10 @@ func (w *window) runs(contracts bridge.Bridge, in box, lane int, number uint64) 
 		}
 	}
 	if in == outbox {
-		runs, _ = contracts.ParseRuns(logs) // What cannot be decoded is asked for again.
+		runs, _ = w.contracts.ParseRuns(logs) // What cannot be decoded is asked for again.
 		return runs
 	}
-	events, err := contracts.Decode(logs)
+	events, err := w.contracts.Decode(logs)
 	for i := 0; i < len(events) && err == nil; i++ {
 		if delivery, is := events[i].Value.(bridge.Delivery); is {
 			runs = append(runs, delivery.Run)
@@ -188,7 +190,7 @@ func (w *window) runs(contracts bridge.Bridge, in box, lane int, number uint64) 
 }
 
 // findPayments fills in those of some claims that were paid after a block.
-func (w *window) findPayments(contracts bridge.Bridge, claims []reading.Claim, after uint64) {
+func (w *window) findPayments(claims []reading.Claim, after uint64) {
 	sought, indexes := map[uint64]bool{}, map[reading.OwnRef][]int{}
 	for i := range claims {
 		ref := claims[i].OwnRef
@@ -203,7 +205,7 @@ func (w *window) findPayments(contracts bridge.Bridge, claims []reading.Claim, a
 			if !isUsed {
 				continue
 			}
-			paid, _ := reading.PaidIn(contracts, &b.logs[log]) // index has checked it.
+			paid, _ := reading.PaidIn(w.contracts, &b.logs[log]) // index has checked it.
 			for n := range paid {
 				for _, i := range indexes[paid[n].OwnRef] {
 					claims[i] = paid[n]
