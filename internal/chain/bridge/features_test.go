@@ -162,13 +162,13 @@ func TestAPackedOnwardBurnIsReadWithItsOwnerAndFee(t *testing.T) {
 }
 
 func TestOlderEndsRefuseEachFeatureByName(t *testing.T) {
-	for _, release := range []bridge.Release{bridge.ThisRelease, bridge.Release47ddc915, bridge.Release530cbd75} {
+	for _, release := range []bridge.Release{bridge.ThisRelease, bridge.ReleaseBa396d73, bridge.Release47ddc915, bridge.Release530cbd75} {
 		for _, side := range protocol.Sides {
 			file := evmtest.AsReleased(deployment, release)
 			node := &evmtest.Node{Chain: evmtest.NewChain(file.End(side).ChainID, new(time.Unix(1_800_000_000, 0)))}
 			node.Release = release
 			must.Do(node.Deploy(file.Leg(side.Outbound()), admin, admin, evmtest.Settings(side, admin, evmtest.Addresses(signers...))))
-			end, isNew := bridge.Bridge{RPC: node, End: file.End(side)}, release == bridge.ThisRelease
+			end, isNew := bridge.Bridge{RPC: node, End: file.End(side)}, release == bridge.ThisRelease || release == bridge.ReleaseBa396d73
 			features := must.Get(end.Features(t.Context(), must.Get(end.Status(t.Context(), node.Tip().Hash)), node.Tip().Hash))
 			for _, feature := range bridge.AllFeatures {
 				if err := features.Need(feature); isNew != (err == nil) || !isNew && (!errors.Is(err, bridge.ErrMissingFeature) || !strings.Contains(err.Error(), string(feature))) {

@@ -19,7 +19,7 @@ func TestAnEarlierEndGetsTheArgumentsThatItsReleaseGave(t *testing.T) {
 		route := evmtest.Deployment(deployer, 1, 2).Leg(side.Outbound())
 		creation := evmtest.Settings(side, deployer, nil).Creation(bridge.EndPart, evmtest.Layout(deployer, side), route)
 		values := must.Get(inputs.Unpack(creation.Arguments))
-		for release, count := range map[bridge.Release]int{bridge.Release530cbd75: 1, bridge.Release47ddc915: 2} {
+		for release, count := range map[bridge.Release]int{bridge.Release530cbd75: 1, bridge.Release47ddc915: 2, bridge.ReleaseBa396d73: 3} {
 			if got, want := creation.By(release).Arguments, must.Get(inputs[:count].Pack(values[:count]...)); !bytes.Equal(got, want) {
 				t.Errorf("%s's %s gets %x, want %x", release, side.Contract(), got, want)
 			}

@@ -29,7 +29,7 @@ func Layout(deployer common.Address, side protocol.Side) bridge.Layout {
 
 // AsReleased returns a file of Deployment as it is if Deploy creates the contracts of a release.
 func AsReleased(d protocol.Deployment, release bridge.Release) protocol.Deployment {
-	if cmp.Or(release, bridge.ThisRelease) != bridge.ThisRelease {
+	if !release.HasParts() {
 		for _, end := range []*protocol.End{&d.Ashgrove, &d.Brindle} {
 			end.Modules, end.Rows, end.Fills, end.Forwarder = nil, common.Address{}, common.Address{}, common.Address{}
 		}
@@ -61,7 +61,7 @@ func (c *Chain) Deploy(route protocol.Leg, deployer, issuer common.Address, sett
 	}
 	layout := Layout(deployer, side)
 	for _, part := range bridge.AllParts(side) {
-		if part.IsModuleOrRecord() && (cmp.Or(c.Release, bridge.ThisRelease) != bridge.ThisRelease || part.In(route.Source) == common.Address{}) {
+		if part.IsModuleOrRecord() && (!c.Release.HasParts() || part.In(route.Source) == common.Address{}) {
 			continue
 		}
 		genesis.State.SetNonce(deployer, layout.Nonce+uint64(slices.Index(layout.Parts, part)), 0)

@@ -87,7 +87,7 @@ func (c Contract) readClaims(ctx context.Context, at common.Hash) (claimed claim
 	}
 	isAbsent := func(part bridge.Part) bool { return claimed.Address(part) == common.Address{} }
 	for _, part := range bridge.AllParts(c.side) {
-		if !part.IsModuleOrRecord() || c.release != bridge.ThisRelease {
+		if !part.IsModuleOrRecord() || !c.release.HasParts() {
 			continue
 		}
 		// SECURITY: an end that lacked a part would stop a lane at the first entry for which the other end has it.
