@@ -29,6 +29,14 @@ func OnlyRoute(d Deployment) Route {
 // Ledger returns the name of one of the route's ledgers.
 func (r Route) Ledger(side Side) string { return [...]string{r.Home, r.Name}[side] }
 
+// Command returns a command line that acts on this route.
+func (r Route) Command(words string) string {
+	if r.IsFirst || r.Name == "" {
+		return "trestle " + words
+	}
+	return "trestle " + words + " --route " + r.Name
+}
+
 // messageWord is a word of a message. A flag, a file's key and a URL are each one word.
 var messageWord = regexp.MustCompile(`[^\s(]+`)
 

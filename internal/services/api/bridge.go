@@ -59,16 +59,19 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	if at := forecast.quote(lane, amount); !at.IsZero() && !q.Closed {
 		q.WaitSeconds = new(float64(at.Unix() - forecast.now.Unix()))
 	}
+	goesOn := true
 	if request.Onward != "" {
-		isConnected, err := s.isConnected(ctx, tips, request)
-		if q.Connected = &isConnected; err != nil {
+		leg, err := s.secondLegOf(ctx, tips, request)
+		if err != nil {
 			return Quote{}, err
 		}
+		q.Connected, q.Paused, q.Closed = &leg.isConnected, q.Paused || leg.isPaused, q.Closed || leg.isClosed
+		goesOn = leg.isConnected && leg.least <= amount && amount <= leg.most
 	}
 	if request.Recipient != "" {
 		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips, common.HexToAddress(request.Recipient))
 	}
-	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused) || (q.Connected != nil && !*q.Connected)
+	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused) || !goesOn
 	mint := tips[protocol.Brindle].State
 	suitsToken := mint.MintStop == "" && (side == protocol.Brindle || !source.TokenStopped && forecast.queue.Total()+amount <= mint.MintRoom)
 	q.Fits = capWait == 0 && !isRefused && suitsToken

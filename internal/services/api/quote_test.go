@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -77,6 +78,14 @@ func TestAQuoteSaysWhetherTwoRoutesAreConnected(t *testing.T) {
 		r.index()
 		if q := fetch[Quote](r, onward+"cedar"); *q.Connected != want || q.Fits != want {
 			t.Errorf("connected is %t and fits is %t", *q.Connected, q.Fits)
+		}
+	}
+	for i, call := range []evmtest.Tx{{To: second.Ashgrove.Bridge, Data: bridge.Endpoint.PackCloseDeposits()}, {To: second.Ashgrove.Bridge, Data: bridge.Endpoint.PackPause()}} {
+		call.From = audittest.Admin
+		r.Do(protocol.Ashgrove, call)
+		r.index()
+		if q := fetch[Quote](r, onward+"cedar"); q.Fits || !q.Closed || q.Paused != (i == 1) {
+			t.Errorf("after call %d to the other route, the quote is %+v", i, q)
 		}
 	}
 	r.refuses(onward+"elm", http.StatusUnprocessableEntity, "the routes are brindle, cedar")

@@ -49,7 +49,7 @@ type server struct {
 	receipts    *lru.Cache[common.Hash, keptReceipt]
 	ancestors   *lru.Cache[ancestor, ethrpc.Header]
 	paidTexts   *lru.Cache[paidText, *InstantPayment]
-	connections *lru.Cache[connection, bool]
+	connections *lru.Cache[connection, secondLeg]
 	pages       *lru.TwoQueueCache[request, *keptPage]
 	limiter     *limiter
 	webhooks    []*webhookSource
@@ -69,7 +69,7 @@ func (rs *routeSet) newServer(config Config, route protocol.Route, store *index.
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The sizes are positive.
 	s.ancestors, _ = lru.New[ancestor, ethrpc.Header](keptAncestors)
 	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)
-	s.connections, _ = lru.New[connection, bool](keptConnections)
+	s.connections, _ = lru.New[connection, secondLeg](keptConnections)
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
 	s.exportReads, s.reportReads, s.neighbourReads = newTurn(), make(turn, reportReaders), make(turn, neighbourReaders)

@@ -152,13 +152,13 @@ type Quote struct {
 	FinalityTag      string          `json:"finality_tag,omitempty" enum:"safe,finalized" doc:"The transfer waits until its block has this tag, and a deposit has two more hours before its deadline."`
 	Signatures       uint64          `json:"signatures"`
 	WaitSeconds      *float64        `json:"wait_s,omitempty" doc:"From sending to delivery. Absent if that cannot be foreseen, as when the direction is stalled."`
-	Paused           bool            `json:"paused" doc:"One end or both are paused, and the clients refuse to send."`
+	Paused           bool            `json:"paused" doc:"One end or both are paused, or the Vault of the onward route is, and the clients refuse to send."`
 	Room             protocol.Amount `json:"room" doc:"What the destination's caps would let this lane deliver now."`
 	Ahead            protocol.Amount `json:"ahead" doc:"What the lane already carries."`
 	Fits             bool            `json:"fits" doc:"The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
 	WouldExpire      bool            `json:"would_expire" doc:"The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime."`
-	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route."`
+	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route. With onward, that may be the other route."`
 	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that is to replace the source's end."`
 	Ratio            *Ratio          `json:"ratio,omitempty" doc:"Once a loss is shared, a payout is sent at this ratio."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: getDeadEnds lists it, or a deposit to it would be refunded, or a payout owed."`

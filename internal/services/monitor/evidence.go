@@ -106,6 +106,6 @@ func remedy(f judge.Finding) string {
 		return "The monitor keeps both ends paused until its node has caught up, or this end is resumed."
 	default:
 		return fmt.Sprintf("The monitor keeps both ends paused until %s has had a cure. If the audit finds nothing to repair there,\n"+
-			"remove the cause and run `trestle admin %s`.", f.Side, [...]string{"refill", "rebook"}[f.Side])
+			"remove the cause and run `trestle admin %s`, in a network with this route's --route.", f.Side, [...]string{"refill", "rebook"}[f.Side])
 	}
 }

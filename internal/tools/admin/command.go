@@ -32,8 +32,14 @@ type packer struct {
 	// choose returns the holder that is to make a call, or the zero Holder if the sender makes it itself.
 	choose func(Call) (roleHolder, error)
 	newID  func(command) common.Hash
-	// histories has each ledger's history as it will be after the commands so far.
-	histories map[*Contract]common.Hash
+	// histories has each executor's history as it will be after the commands so far.
+	histories map[executor]common.Hash
+}
+
+// executor may hold a role on several routes of one ledger.
+type executor struct {
+	chainID uint64
+	address common.Address
 }
 
 func (p *packer) pack(calls []Call) (commands []command, _ error) {
@@ -55,15 +61,16 @@ func (p *packer) pack(calls []Call) (commands []command, _ error) {
 		}
 	}
 	if p.histories == nil {
-		p.histories = map[*Contract]common.Hash{}
+		p.histories = map[executor]common.Hash{}
 	}
 	for i := range commands {
 		if c := &commands[i]; c.holder.IsExecutor {
-			if history, follows := p.histories[c.contract()]; follows {
+			own := executor{c.contract().ChainID, c.holder.Address}
+			if history, follows := p.histories[own]; follows {
 				c.previous = history
 			}
 			c.id = p.newID(*c)
-			p.histories[c.contract()] = crypto.Keccak256Hash(c.previous[:], c.id[:])
+			p.histories[own] = crypto.Keccak256Hash(c.previous[:], c.id[:])
 		}
 	}
 	return commands, nil

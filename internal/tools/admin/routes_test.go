@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -75,5 +78,15 @@ func TestTheGuardianPausesThroughItsExecutorUnlessTheEndsAreOlder(t *testing.T) 
 	w = newWorld(t, audittest.NewPrevious(t))
 	if err := w.mine(theGuardian, w.plan(Pause(w.ends))...); err == nil || !strings.Contains(err.Error(), "NotMonitor("+theGuardian.Hex()) {
 		t.Errorf("on older ends, its pause gives %v", err)
+	}
+}
+
+func TestOneExecutorsCommandsFollowEachOtherAcrossRoutes(t *testing.T) {
+	holder := roleHolder{Address: common.Address{1}, History: common.Hash{2}, IsExecutor: true}
+	p := packer{choose: func(Call) (roleHolder, error) { return holder, nil }, newID: func(command) common.Hash { return common.Hash{3} }}
+	on := func(chainID uint64) Call { return Call{Contract: &Contract{End: protocol.End{ChainID: chainID}}} }
+	commands, err := p.pack([]Call{on(1), on(1), on(2)})
+	if err != nil || commands[1].previous != crypto.Keccak256Hash(holder.History[:], commands[0].id[:]) || commands[2].previous != holder.History {
+		t.Errorf("the commands are %+v: %v", commands, err)
 	}
 }

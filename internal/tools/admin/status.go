@@ -150,7 +150,7 @@ func (r *viewBatch) describeFeatures() []string {
 	case lacking != nil:
 		return []string{line("lacks", "%s, until it moves", strings.Join(lacking, "; "))}
 	case r.contract.Side == protocol.Brindle:
-		return []string{line("onward burns", "%s", map[bool]string{true: "open", false: "closed, until `trestle admin open-onward`"}[features.OnwardOpen])}
+		return []string{line("onward burns", "%s", map[bool]string{true: "open", false: "closed, until `" + r.contract.Route.Command("admin open-onward") + "`"}[features.OnwardOpen])}
 	}
 	lines := []string{line("forwarder", "%s", features.Parts.Forwarder)}
 	for _, to := range r.contract.Network {

@@ -26,6 +26,7 @@ const fastClockAge = 30 * time.Second
 type ledgerView struct {
 	bridge.Bridge
 	ledgerSettings
+	route    protocol.Route
 	side     protocol.Side
 	table    string // of the file, with its nodes
 	nodes    *ethrpc.Node
@@ -48,7 +49,7 @@ func (r *Report) checkLedger(ctx context.Context, route protocol.Route, side pro
 	}
 	for i, url := range settings.urls {
 		nodes := ethrpc.Dial(route.End(side).ChainID, url)
-		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: route.End(side)}, ledgerSettings: settings, side: side, table: table, nodes: nodes}
+		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: route.End(side)}, ledgerSettings: settings, route: route, side: side, table: table, nodes: nodes}
 		e.contract = deploy.At(ethrpc.NewQuorum(nodes), route.Deployment, side)
 		label := side.String()
 		if len(settings.urls) > 1 {

@@ -74,10 +74,10 @@ func (r *Report) checkAccount(ctx context.Context, e *ledgerView, account *commo
 	switch {
 	case r.fault(subject, err, "run this again"):
 	case wanted == signs && !isSigner:
-		r.add(Fault, subject, "use the key whose address you gave, or have the admin run `trestle admin rotate --add "+account.Hex()+"`",
+		r.add(Fault, subject, "use the key whose address you gave, or have the admin run `trestle admin rotate --add "+account.Hex()+" --route "+e.route.Name+"`",
 			"%s is not among the signers %v", account, e.status.Signers)
 	case wanted == pauses && !isMonitor:
-		r.add(Fault, subject, "have the admin run `trestle admin add-monitor "+account.Hex()+"`", "%s may not pause", account)
+		r.add(Fault, subject, "have the admin run `"+e.route.Command("admin add-monitor "+account.Hex())+"`", "%s may not pause", account)
 	case isSigner && wanted != signs || isMonitor && wanted != pauses:
 		r.add(Fault, subject, "make this service a key of its own, with `trestle keys new`", "%s is another service's key", account)
 	case wanted == signs:
@@ -107,7 +107,7 @@ func (r *Report) checkListed(ctx context.Context, e *ledgerView, coordinator com
 	case slices.Contains(listed, coordinator):
 		r.fine(subject, "it is one of %d listed coordinators", len(listed))
 	default:
-		r.add(Warning, subject, "have the admin run `trestle admin list-coordinator "+coordinator.Hex()+"`",
+		r.add(Warning, subject, "have the admin run `"+e.route.Command("admin list-coordinator "+coordinator.Hex())+"`",
 			"%s is not listed, so it shares one short delivery in 12 blocks with every stranger", coordinator)
 	}
 }

@@ -98,7 +98,7 @@ func (w twoRoutes) configure() {
 	w.newKey(coordinator, "--route", "cedar")
 	w.newKey(coordinator, "--onward")
 	pauser := w.newKey(monitor, "--route", "cedar").Hex()
-	monitor.expect(1, "add-monitor "+pauser, "doctor", "monitor")
+	monitor.expect(1, "add-monitor "+pauser+" --route cedar", "doctor", "monitor")
 	admin.expect(0, "done in block", "admin", "add-monitor", pauser, "--route", "cedar", "--send")
 	admin.expect(0, "done in block", "admin", "connect", "--route", "cedar", "--send", "--wait")
 	monitor.expect(0, "its Forwarder reaches every other route", "doctor", "monitor")

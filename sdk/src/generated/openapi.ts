@@ -978,7 +978,7 @@ export interface components {
              * @description How long the caps would hold it back, behind the transfers that are in flight now.
              */
             cap_wait_s: number;
-            /** @description The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route. */
+            /** @description The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down or on a retired route. With onward, that may be the other route. */
             closed: boolean;
             /**
              * Format: int64
@@ -1012,7 +1012,7 @@ export interface components {
              * @description How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none.
              */
             oldest_waiting_s: number;
-            /** @description One end or both are paused, and the clients refuse to send. */
+            /** @description One end or both are paused, or the Vault of the onward route is, and the clients refuse to send. */
             paused: boolean;
             /** @description Once a loss is shared, a payout is sent at this ratio. */
             ratio?: components["schemas"]["Ratio"];
