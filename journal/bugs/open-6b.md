@@ -1,7 +1,7 @@
-Status: open
+Status: fixed
 Test: go test ./internal/tools/payroll -run TestNoCutAmountIsPaidShort
 
-# `900,40` before a column of numbers is 900
+# `900,40` before a column of numbers was 900
 
 **What it takes.** In a file with commas, somebody types an amount with a comma and no quotation marks, and also leaves a cell out of that row, so that it has as many as the header.
 
@@ -20,8 +20,13 @@ Test: go test ./internal/tools/payroll -run TestNoCutAmountIsPaidShort
 | With [open-6c](open-6c.md) too, which is today's | 21 |
 | Refuse every whole amount before one to three digits that could be its rest | 80 |
 
-The last closes this bug, but refuses over a third of those files, among them most that number their rows from 1. Ordinary files must be read, so it was not chosen. No file with cents in every amount, or with words for references and no hours, was refused by any rule.
+The last closes this bug, and was at first rejected because it refuses over a third of those files, among them most that number their rows from 1.
+The review of 0.4.0 pointed out that such a refusal is true and names its cause, and lacked only a way for the author to answer.
 
-**Way out.** Write amounts with a point and cents, or save the file from a spreadsheet, which quotes them.
+**Fix.** That rule, with no exception. A row is judged by itself, so the hints from other rows, the column's name and the bridge's largest transfer are deleted,
+about 110 lines. A file whose column is named `plain_amount` has said that no amount has a comma. That is a header and no flag, so that every copy reads the same.
 
-**Second reading.** The test shows the bug. The attempt is real, and the reason is sound. A second run of the 224 files gave 21 and 80 again. The files are generated, so the share that real users would meet is unknown, and the 80 comes from a formula, not from a build.
+**Test.** It was an expected failure. Sixteen samples that other rows used to excuse must now be refused.
+
+**Cost.** Such files need one word changed. No file with cents in every amount, or with other separators, is refused. A whole amount before four or more digits,
+such as an invoice's number, is still read as two cells if the row is as wide as the header.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tools/payroll -run 'TestNoOtherRowMakesASplit|TestASplitAmountIsDoubtedUpTo'
+Test: go test ./internal/tools/payroll -run 'TestNoOtherRowMakesASplit|TestASplitAmountIsDoubted'
 
 # An unquoted `2,500` paid 2 dollars if the next column held three digits in other rows
 

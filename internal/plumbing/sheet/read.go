@@ -9,6 +9,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // headBytes is how far into a file its header is looked for.
@@ -49,7 +52,9 @@ func (r Row) IsEmptyFrom(position int) bool {
 }
 
 // Open finds the first row that has all of some names, in any case and order. That row decides the separator.
+// A name such as "a or b" stands for either.
 func Open(text []byte, names ...string) (*Table, error) {
+	text = bytes.TrimLeft(text, "\ufeff") // A second mark would make a quoted first cell malformed.
 	head := text[:min(len(text), headBytes)]
 	if bytes.IndexByte(head, 0) >= 0 {
 		return nil, errors.New(`it is not a text file in UTF-8; save it as "CSV UTF-8"`)
@@ -72,18 +77,50 @@ func Open(text []byte, names ...string) (*Table, error) {
 		}
 	}
 	return nil, fmt.Errorf("it has no column named %s; a header row must name the columns %s, with commas, semicolons or tabs between them",
-		strings.Join(fewest, " or "), strings.Join(names, ", "))
+		strings.Join(usual(fewest), " or "), strings.Join(usual(names), ", "))
 }
 
-// Optional returns the position of a column that may be missing, in which case all of its cells are empty.
-func (t *Table) Optional(name string) int {
-	columns, _, _ := t.Header.find([]string{name}) // Of two with the name, the first counts.
-	return columns[0]
+func usual(names []string) (first []string) {
+	for _, name := range names {
+		name, _, _ = strings.Cut(name, " or ")
+		first = append(first, name)
+	}
+	return first
+}
+
+// Optional returns the position of the first column that is Like a name. If there is none, all cells at that position are empty.
+func (t *Table) Optional(name string) int { return append(t.Like(name), -1)[0] }
+
+// Like returns the position of every column whose Latin letters spell one of some names.
+// SECURITY: nothing says that an optional column was passed over, so no stray byte, mark or number in its name may hide it.
+func (t *Table) Like(names ...string) (columns []int) {
+	for at, cell := range t.Header.Cells {
+		if slices.ContainsFunc(names, func(name string) bool { return lettersOf(cell) == lettersOf(name) }) {
+			columns = append(columns, at)
+		}
+	}
+	return columns
+}
+
+func lettersOf(name string) string {
+	return only(strings.ToLower(norm.NFKC.String(name)), func(r rune) bool { return 'a' <= r && r <= 'z' })
+}
+
+// visible returns what a reader sees of a name. Its signs stay, since "amount €" is not "amount".
+func visible(name string) string {
+	return strings.TrimSpace(only(name, func(r rune) bool {
+		return !unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+	}))
+}
+
+func only(text string, keep func(rune) bool) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return !keep(r) }), "")
 }
 
 func (r Row) find(names []string) (columns []int, missing []string, err error) {
 	for _, name := range names {
-		isNamed := func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) }
+		spellings := strings.Split(name, " or ")
+		isNamed := func(cell string) bool { return slices.Contains(spellings, strings.ToLower(visible(cell))) }
 		position := slices.IndexFunc(r.Cells, isNamed)
 		if columns = append(columns, position); position < 0 {
 			missing = append(missing, name)

@@ -57,7 +57,7 @@ func Load(path string) ([]*Row, error) {
 }
 
 func parse(text []byte) ([]*Row, error) {
-	table, err := sheet.Open(text, columnNames[:payerColumn]...)
+	table, err := sheet.Open(text, "recipient", "amount or "+plainAmount, "reference")
 	if err != nil {
 		return nil, refuse("the file cannot be read: %w", err)
 	}
@@ -119,13 +119,12 @@ func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 
 func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	row := &Row{Number: line.Number, named: table.named, spelling: line.Cell(table.Columns[referenceColumn])}
-	var ofCells, ofRecipient, ofAmount, ofReference error
-	row.large, ofCells = table.checkCells(line)
+	var ofRecipient, ofAmount, ofReference error
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
 	_, ofEarlier := table.named.earlierIn(line)
-	err := cmp.Or(ofCells, ofRecipient, ofAmount, ofReference, ofEarlier)
+	err := cmp.Or(table.checkCells(line), ofRecipient, ofAmount, ofReference, ofEarlier)
 	for _, shared := range table.settings {
 		err = cmp.Or(err, shared.check(line))
 	}

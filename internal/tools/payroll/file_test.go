@@ -17,7 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/sheet"
-	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -84,13 +84,37 @@ func TestNoOtherRowMakesASplitAmountPayable(t *testing.T) {
 	}
 }
 
-func TestASplitAmountIsDoubtedUpToTheBridgesLargestTransfer(t *testing.T) {
-	rows := must.Get(load(t, "reference,recipient,amount,room\na,ANA,300,500\nb,BEN,900,101\nc,BEN,300.00,500\n"))
-	must.NoError(t, splitWithin(rows, 250_000*dollar).orNil())
-	if problems := splitWithin(rows, 500_000*dollar); len(problems) != 1 {
-		t.Errorf("it gives %v", problems)
-	} else {
-		expectRefusal(t, problems, "row 2: 300,500 may be one amount")
+func TestASplitAmountIsDoubtedHoweverLarge(t *testing.T) {
+	_, err := load(t, "reference,recipient,amount,room\na,ANA,300,500\nb,BEN,900,101\nc,BEN,300.00,500\n")
+	if problems, _ := errors.AsType[Problems](err); len(problems) != 2 {
+		t.Errorf("it gives %v", err)
+	}
+	expectRefusal(t, err, "row 2: 300,500 may be one amount")
+	expectRefusal(t, err, "row 3: 900,101 may be one amount")
+}
+
+func TestNothingInAHeaderHidesAColumn(t *testing.T) {
+	want := Payer{common.HexToAddress(ben), protocol.Payouts, "cedar"}
+	for _, form := range []string{"\ufeff\ufeff%s", "\u200b%s", "%s\u200e", "%s\u00a0", "%s\xa0", "ï»¿%s", "%s:", "%s\ufe0f", "%s\x1f"} {
+		for _, names := range [][]any{{"route", "payer", "direction"}, {"Route", "PAYER", "dir\u00adection"}} {
+			text := fmt.Sprintf(strings.Repeat(form+",", 3), names...) + "\u2060recipient,amount\u200b,reference\ncedar\u200b,\u200eBEN,payouts\ufeff,ANA,5,a\n"
+			if rows, err := load(t, text); err != nil || rows[0].named.Payer != want {
+				t.Errorf("%+q gives %v", text, err)
+			}
+		}
+	}
+	if rows, err := load(t, "\ufeff\ufeff\"route\",route,"+header+",cedar,ANA,5,a\n"); err != nil || RouteOf(rows) != "cedar" {
+		t.Errorf("a second column route gives %v", err)
+	}
+	for text, cause := range map[string]string{
+		"route,route," + header + "birch,cedar,ANA,5,a": "its route is not that of row 2",
+		"direction," + header + "burns,ANA,5,a":         "neither deposits nor payouts",
+		"payer," + header + ben[:41] + ",ANA,5,a":       "is not an address",
+		"recipient,amount €,reference\nANA,5,a":         "no column named amount",
+		"plain_amount," + header + "6,ANA,5,a":          "two columns amount",
+	} {
+		_, err := load(t, text)
+		expectRefusal(t, err, cause)
 	}
 }
 
@@ -140,7 +164,7 @@ func TestABadFileIsRefused(t *testing.T) {
 	expectRefusal(t, err, "limit of 256 MiB")
 }
 
-func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *testing.T) {
+func TestACellThatMayBeTheRestOfAnAmountIsRefused(t *testing.T) {
 	const first = "recipient,reference,amount,"
 	for text, isSplit := range map[string]bool{
 		first + "note\nANA,a,2,500.00\nBEN,b,950.00,part time":               true,
@@ -153,22 +177,22 @@ func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *
 		first + "note\nANA,a,2,500.00\nBEN,b,1200,4711":                      true,
 		first + "office\nANA,a,2, 500\nBEN,b,950,2027-01-15":                 true,
 		"recipient,amount,reference,note\nANA,2,500,101\nBEN,950,102,x":      true,
-		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,800,102,Ben":  false,
+		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,800,102,Ben":  true,
 		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,80,102,Ben":   true,
-		"recipient,amount,tax,reference\nANA,200,180.00,a":                   false,
+		"recipient,amount,tax,reference\nANA,200,180.00,a":                   true,
 		first + "room\nANA,a,\"200\",101\nBEN,b,100,\"102\"":                 false,
-		"recipient,amount,reference,note\nANA,200,101,\nBEN,100,102,":        false,
-		"recipient,amount,reference,payer\nANA,200,101,BEN\nBEN,100,102,BEN": false,
+		"recipient,amount,reference,note\nANA,200,101,\nBEN,100,102,":        true,
+		"recipient,amount,reference,payer\nANA,200,101,BEN\nBEN,100,102,BEN": true,
 		"recipient,amount,reference,note\nANA,2500,50,a\nBEN,1830,75,b":      true,
 		"recipient,amount,reference,note\nANA,2500,50,a\nBEN,1830,b,":        true,
-		"recipient,amount,reference,name\nANA,2500,1,Ana\nBEN,1830,2,Ben":    false,
+		"recipient,amount,reference,name\nANA,2500,1,Ana\nBEN,1830,2,Ben":    true,
 		"recipient,amount,reference,note\nANA,2500,50,1001\nBEN,1830,1002,x": true,
-		first + "hours\nANA,a,900,40\nBEN,b,800,38":                          false,
-		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":                     false,
-		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":                    false,
+		first + "hours\nANA,a,900,40\nBEN,b,800,38":                          true,
+		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":                     true,
+		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":                    true,
 		first + "note\nANA,a,2.00,500.00":                                    false,
-		header + "ANA,900,101\nBEN,800,102":                                  false,
-		"amount,office,recipient,reference,note\n900,101,ANA,a,":             false,
+		header + "ANA,900,101\nBEN,800,102":                                  true,
+		"amount,office,recipient,reference,note\n900,101,ANA,a,":             true,
 	} {
 		if _, err := load(t, text); isSplit {
 			expectRefusal(t, err, "may be one amount")
@@ -187,10 +211,11 @@ func TestAReferenceThatMayBeTheRestOfItsAmountIsRefusedWithBothReadings(t *testi
 		"ANA,2500,50":                     "one amount, 2500.50, or the amount 2500 with 50",
 		"ANA,2500,50\nBEN,950.00,wage":    "one amount, 2500.50",
 		"ANA,2500,5\nBEN,950.00,wage":     "one amount, 2500.5",
+		"ANA,900,7":                       "one amount, 900.7", "ANA,900,101\nBEN,800,305": "one amount, 900101", "ANA,20,001\nBEN,30,002": "one amount, 20001",
+		"ANA,20,102\nBEN,30,101\nBEN,40,104\nANA,50,105": "one amount, 20102", "ANA,900,9\nBEN,800,10\nANA,700,11": "one amount, 800.10",
+		"ANA,2500,17\nBEN,1830.50,42": "one amount, 2500.17",
 
-		"ANA,2.00,500": "", "ANA,2,\"500\"": "", "ANA,900,7": "", "ANA,20,1001\nBEN,30,4711": "", "ANA,900,101\nBEN,800,305": "",
-		"ANA,20,102\nBEN,30,101\nBEN,40,104\nANA,50,105": "", "ANA,20,001\nBEN,30,002": "", "ANA,900,9\nBEN,800,10\nANA,700,11": "",
-		"ANA,2500,17\nBEN,1830.50,42": "",
+		"ANA,2.00,500": "", "ANA,2,\"500\"": "", "ANA,20,1001\nBEN,30,4711": "",
 	} {
 		for _, text := range []string{header + rows, "recipient,amount,reference,payer\n" + strings.ReplaceAll(rows, "\n", ",BEN\n") + ",BEN"} {
 			if _, err := load(t, text); readings != "" {
@@ -203,12 +228,16 @@ func TestAReferenceThatMayBeTheRestOfItsAmountIsRefusedWithBothReadings(t *testi
 }
 
 func TestNoCutAmountIsPaidShort(t *testing.T) {
-	for _, text := range []string{"recipient,reference,amount,hours\nANA,a,900,40\n", header + "ANA,900,5\n", header + "ANA,2,500\nBEN,900,501\n"} {
-		var found error
-		if rows, err := load(t, text); err == nil {
-			found = fmt.Errorf("it pays %s", rows[0].Amount)
+	for text, amount := range map[string]string{
+		"recipient,reference,amount,hours\nANA,a,900,40\n": "900", header + "ANA,900,5\n": "900", header + "ANA,2,500\nBEN,900,501\n": "2",
+		header + "ANA,1.250.000,50\n": "1250000",
+	} {
+		_, err := load(t, text)
+		expectRefusal(t, err, "may be one amount")
+		expectRefusal(t, err, "rename the column amount to plain_amount")
+		if rows, err := load(t, strings.Replace(text, "amount", "Plain_Amount", 1)); err != nil || rows[0].Amount.String() != amount {
+			t.Errorf("with plain amounts, %q gives %q, %v", text, paymentsOf(rows), err)
 		}
-		knownbug.Expect(t, "open-6b", "it pays", found)
 	}
 }
 

@@ -64,7 +64,7 @@ func TestARowThatAReorgTakesFromAnEarlierPayerIsNotPaidByTheNext(t *testing.T) {
 func TestAReferenceThatHasChangedSinceTheLastRunIsNoticed(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay("ANA,5.00,007\nBEN,6,Rent-3\nBEN,7,12345678901234567\n")
-		o.refuses("ANA,5,7\n", `row 2: the reference "7" was "007"`)
+		o.refuses("ANA,5.00,7\n", `row 2: the reference "7" was "007"`)
 		o.refuses("BEN,6,rent 3\n", `was "Rent-3"`)
 		o.refuses("BEN,7,12345678901234500\n", `was "12345678901234567"`)
 		o.refuses("ANA,5.00,008\n", "--new-payments")

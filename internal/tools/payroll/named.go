@@ -2,6 +2,7 @@ package payroll
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/sheet"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // payers are the accounts that a file names.
@@ -24,32 +26,28 @@ type payers struct {
 	earlierColumns []int
 }
 
-// SECURITY: a column that is passed over for its spelling, or for being the second, has its accounts' rows paid again.
-var nameOfEarlier = regexp.MustCompile(`(?i)^\s*earlier[\s_-]*payers?[\s\d_.-]*$`)
+// likeDirection matches what is meant as a direction, even if it is misspelt.
+var likeDirection = regexp.MustCompile(`^\PL*(?:deposit|payout|burn)`)
 
-// namedPayers reads the columns payer, direction, route and earlier_payer. One of the first two counts if any of its cells is an address or a direction, since a file may use the name for something else.
+// namedPayers reads the columns payer, direction, route and earlier_payer, and each further column of such a name. One of the first two
+// counts if any of its cells looks like an address or a direction, since a file may use the name for something else.
 func namedPayers(table *sheet.Table, lines []sheet.Row) (_ *payers, settings []setting) {
-	find := func(column string, counts func(string) bool) string {
-		at := table.Optional(column)
-		for _, line := range lines {
-			if text := strings.ToLower(strings.TrimSpace(line.Cell(at))); counts(text) {
-				settings = append(settings, setting{column, text, at, line.Number})
-				return text
+	find := func(name string, counts func(string) bool, validate func(string) error) string {
+		first := setting{name: name, validate: validate}
+		for _, at := range table.Like(name) {
+			if i := slices.IndexFunc(lines, func(line sheet.Row) bool { return counts(settingIn(line, at)) }); i >= 0 {
+				first.text, first.row, first.column = cmp.Or(first.text, settingIn(lines[i], at)), cmp.Or(first.row, lines[i].Number), at
+				settings = append(settings, first)
 			}
 		}
-		return ""
+		return first.text
 	}
-	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
-	named := &payers{Payer: Payer{
-		Address:   common.HexToAddress(find(columnNames[payerColumn], common.IsHexAddress)),
-		Direction: cmp.Or(protocol.Direction(find(columnNames[directionColumn], isDirection)), protocol.Deposits),
-		Route:     find(routeColumn, func(text string) bool { return text != "" }), // SECURITY: a misspelt name must not mean the first route.
+	named := &payers{earlierColumns: table.Like("earlier_payer", "earlier_payers"), Payer: Payer{
+		Address:   common.HexToAddress(find(columnNames[payerColumn], likeAddress.MatchString, checkAddress)),
+		Direction: cmp.Or(protocol.Direction(find(columnNames[directionColumn], likeDirection.MatchString, checkDirection)), protocol.Deposits),
+		// SECURITY: a misspelt name must not mean the first route. Plan refuses it.
+		Route: find(routeColumn, func(text string) bool { return text != "" }, func(string) error { return nil }),
 	}}
-	for at, name := range table.Header.Cells {
-		if nameOfEarlier.MatchString(name) {
-			named.earlierColumns = append(named.earlierColumns, at)
-		}
-	}
 	isListed := map[common.Address]bool{{}: true}
 	for _, line := range lines {
 		addresses, _ := named.earlierIn(line) // parseRow reports the error.
@@ -79,11 +77,38 @@ func (p *payers) earlierIn(line sheet.Row) (addresses []common.Address, _ error)
 type setting struct {
 	name, text  string
 	column, row int
+	validate    func(string) error
+}
+
+// settingIn returns what a reader sees of a cell, in lower case.
+func settingIn(line sheet.Row, column int) string {
+	return strings.ToLower(transfer.CleanReference(line.Cell(column)))
 }
 
 func (s setting) check(line sheet.Row) error {
-	if cell := strings.TrimSpace(line.Cell(s.column)); cell != "" && !strings.EqualFold(cell, s.text) {
+	if line.Number == s.row {
+		if err := s.validate(s.text); err != nil {
+			return fmt.Errorf("its %s %q %w; correct it, or rename the column if it means something else", s.name, s.text, err)
+		}
+	}
+	if cell := line.Cell(s.column); cell == "" || strings.EqualFold(cell, s.text) {
+		return nil
+	} else if cell = settingIn(line, s.column); cell != "" && cell != s.text {
 		return fmt.Errorf("its %s is not that of row %d, and a run has only one; split the file, or rename the column if it means something else", s.name, s.row)
+	}
+	return nil
+}
+
+func checkAddress(text string) error {
+	if !common.IsHexAddress(text) {
+		return errors.New("is not an address")
+	}
+	return nil
+}
+
+func checkDirection(text string) error {
+	if !slices.Contains(protocol.Directions[:], protocol.Direction(text)) {
+		return errors.New("is neither deposits nor payouts")
 	}
 	return nil
 }

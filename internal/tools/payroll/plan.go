@@ -134,9 +134,6 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := problems.orNil(); err != nil || len(pending) == 0 {
 		return r, err
 	}
-	if err := r.checkLargeSplits(ctx, pending); err != nil {
-		return r, err
-	}
 	amounts := make([]protocol.Amount, len(pending))
 	for i, row := range pending {
 		amounts[i] = row.order(r.Payer.Direction).Debit()

@@ -73,7 +73,6 @@ type Row struct {
 	run            *Run    // nil in a line of results
 	spelling       string  // the reference as the file has it
 	named          *payers // by the file
-	large          *pair   // its amount and the next cell, if on some bridge they could be one amount
 	request        string  // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool    // a transaction, or a request that got no answer, may carry it
 	isTied         bool    // a gateway has no request of it, and takes one only with the route's name before its reference

@@ -72,7 +72,7 @@ func TestARowUnderAnotherReferenceIsPaidOnlyByChoice(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay("ANA,5.00,007\nBEN,6,rent\n")
 		o.moveToAnotherFolder()
-		o.refuses("ANA,5,7\n", `was "007"`)
+		o.refuses("ANA,5.00,7\n", `was "007"`)
 		o.refuses("ANA,5.00,007\nBEN,6,rent for May\n", "--new-payments")
 		must.Get(o.plan("ANA,5,June ana\nBEN,6,June ben\n")) // With a new name and only new references, it is another payroll.
 
