@@ -276,12 +276,19 @@ groups:
           summary: "Route {{ $labels.route }}: No replica of the gateway holds the lease, so no payment is sent."
           runbook: docs/runbooks/alerts.md#gatewayhasnoleader
       - alert: GatewayQueueStuck
-        expr: max by (route, queue) (trestle_gateway_oldest_queued_seconds) > 60
+        expr: max by (route, queue) (trestle_gateway_oldest_queued_seconds) > 60 or max by (route, queue) (trestle_gateway_queue_stands_still) == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "Route {{ $labels.route }}: The gateway's queue of {{ $labels.queue }} has waited over a minute; /v1/account says why."
           runbook: docs/runbooks/alerts.md#gatewayqueuestuck
+      - alert: GatewayCannotFollow
+        expr: max by (route, queue) (trestle_gateway_unread_batches) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Route {{ $labels.route }}: The gateway cannot read what became of some {{ $labels.queue }}, so their statuses are out of date."
+          runbook: docs/runbooks/alerts.md#gatewaycannotfollow
       - alert: GatewayCannotSend
         expr: max by (route, ledger) (trestle_gateway_treasury_stalled) == 1
         for: 2m

@@ -323,6 +323,17 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 3m, exp_samples: [{ labels: '{alertname="GatewayDatabaseHasNoStandby"}', value: 1 }] }
 
+  - name: a gateway whose queue is empty has a batch in no block, and cannot read another
+    interval: 30s
+    input_series:
+      - { series: trestle_gateway_oldest_queued_seconds, values: "0x20" }
+      - { series: trestle_gateway_queue_stands_still, values: "1x20" }
+      - { series: trestle_gateway_unread_batches, values: "1x20" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{ labels: '{alertname="GatewayQueueStuck"}', value: 1 }, { labels: '{alertname="GatewayCannotFollow"}', value: 1 }]
+
   - name: a gateway in every kind of trouble
     interval: 30s
     input_series:

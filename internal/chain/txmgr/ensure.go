@@ -120,7 +120,7 @@ func (r *run) poll(ctx context.Context, after time.Time) (finished bool, _ error
 		if r.shownAt != nil {
 			return r.isFinal(ctx, at)
 		}
-		if err = r.send(ctx, at); errors.Is(err, errCannotPay) && (r.slot == nil || !r.slot.isAccepted) {
+		if err = r.send(ctx, at); errors.Is(err, ErrCannotPay) && (r.slot == nil || !r.slot.isAccepted) {
 			err = Stop(err)
 		}
 		if IsStop(err) || err != nil && len(r.result.Sent) == 0 {

@@ -17,8 +17,8 @@ import (
 	"trestle.example/trestle/internal/chain/tariff"
 )
 
-// errCannotPay marks what keeps a new transaction from being paid for. One that is pending may still be included.
-var errCannotPay = errors.New("cannot pay for gas")
+// ErrCannotPay marks what keeps a new transaction from being paid for. One that is pending may still be included.
+var ErrCannotPay = errors.New("cannot pay for gas")
 
 // variants is how many gas limits, a unit apart, an account tries in turn after refusals. A node may refuse one transaction
 // for good, as a sequencer does with one that it has dropped, and this makes another without raising the fee.
@@ -59,11 +59,11 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 	case err != nil:
 		return d, err
 	case d.balance.Cmp(d.Value) <= 0:
-		return d, fmt.Errorf("%w: %s has no coin", errCannotPay, from)
+		return d, fmt.Errorf("%w: %s has no coin", ErrCannotPay, from)
 	case ethrpc.IsRevert(failure):
 		return d, Stop(failure)
 	case failure == nil && head.BaseFee.Cmp(a.maxFee) >= 0:
-		return d, fmt.Errorf("%w: the base fee of %s wei is more than max_fee_gwei allows", errCannotPay, head.BaseFee)
+		return d, fmt.Errorf("%w: the base fee of %s wei is more than max_fee_gwei allows", ErrCannotPay, head.BaseFee)
 	}
 	return d, failure
 }
@@ -105,7 +105,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 	a.mu.Unlock()
 	submitter.ledger = gate{a.ledger, func(tx *types.Transaction) error {
 		if d.balance.Cmp(tx.Cost()) < 0 {
-			return fmt.Errorf("%w: %s has %s wei, and may need %s", errCannotPay, a.key.Address(), d.balance, tx.Cost())
+			return fmt.Errorf("%w: %s has %s wei, and may need %s", ErrCannotPay, a.key.Address(), d.balance, tx.Cost())
 		}
 		return signed(tx)
 	}}
@@ -125,7 +125,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 		case err == nil:
 			s.tx, s.floor, s.isAccepted, s.at, s.isAmsterdam = tx, tx, true, momentAt(d.head), d.head.IsAmsterdam
 			return nil
-		case errors.Is(err, errCannotPay) || IsStop(err):
+		case errors.Is(err, ErrCannotPay) || IsStop(err):
 			s.floor = s.tx
 			return err
 		case !ethrpc.IsUnderpriced(err):
@@ -179,7 +179,7 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, w
 		}
 	}
 	if isOutbid {
-		if unraised = offer(); !errors.Is(unraised, errCannotPay) && !ethrpc.IsUnaffordable(unraised) {
+		if unraised = offer(); !errors.Is(unraised, ErrCannotPay) && !ethrpc.IsUnaffordable(unraised) {
 			return unraised
 		}
 	}

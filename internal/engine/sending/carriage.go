@@ -85,14 +85,20 @@ type carriage struct {
 	repairedAt uint64
 }
 
-// IsStalled reports whether the nodes have refused a batch for some seconds, as they do if the payer has no gas.
-func (s *Sponsor) IsStalled() bool {
-	for _, since := range s.unsent.Range {
-		if time.Since(since.(time.Time)) >= stalledAfter {
-			return true
+// unsent is since when a carriage has been unable to send, and why.
+type unsent struct {
+	since time.Time
+	why   error
+}
+
+// Stall returns why a batch has not been sent for some seconds, for example because the payer has no gas, or nil.
+func (s *Sponsor) Stall() error {
+	for _, one := range s.unsent.Range {
+		if batch := one.(unsent); time.Since(batch.since) >= stalledAfter {
+			return batch.why
 		}
 	}
-	return false
+	return nil
 }
 
 func (c *carriage) noteTrouble(err error) {
@@ -100,7 +106,8 @@ func (c *carriage) noteTrouble(err error) {
 		return
 	}
 	if c.Trouble(err); c.isSending {
-		c.unsent.LoadOrStore(c, time.Now())
+		first, _ := c.unsent.LoadOrStore(c, unsent{since: time.Now()})
+		c.unsent.Store(c, unsent{first.(unsent).since, err})
 	}
 }
 

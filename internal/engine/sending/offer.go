@@ -26,7 +26,7 @@ type Sponsor struct {
 	direction protocol.Direction
 	inquests  inquests
 	seat      *seat    // or nil
-	unsent    sync.Map // since when a *carriage has been unable to send
+	unsent    sync.Map // an unsent for each *carriage that is unable to send
 
 	mu      sync.Mutex
 	carried map[common.Address][]*Offer // by sender, until their ends are final

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,19 +24,23 @@ type Route struct {
 	Metrics prometheus.Registerer
 	// Ready says why the route is not being served, or returns nil. Set it before Run.
 	Ready func() error
+	// Trouble is Ready for a fault that no other replica would spare a caller. It shows in /readyz/ROUTE, and never in /readyz.
+	Trouble func() error
 }
 
 // Route adds a route to those that the service serves.
 func (s *Service) Route(route protocol.Route) *Route {
 	r := &Route{
-		Route: route, Tasks: &s.Tasks, Log: s.Log.With("route", route.Name), Ready: func() error { return nil },
+		Route: route, Tasks: &s.Tasks, Log: s.Log.With("route", route.Name), Ready: func() error { return nil }, Trouble: func() error { return nil },
 		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"route": route.Name}, s.Metrics),
 	}
 	promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_route_ready", Help: "1 while /readyz/ROUTE answers 200."},
-		func() float64 { return service.Indicator(r.Ready() == nil) })
+		func() float64 { return service.Indicator(r.fault() == nil) })
 	s.routes = append(s.routes, r)
 	return r
 }
+
+func (r *Route) fault() error { return cmp.Or(r.Ready(), r.Trouble()) }
 
 // DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
 func (r *Route) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {

@@ -94,7 +94,7 @@ func (s *Service) Run(ctx context.Context, shared func() error) error {
 	ready := func() error { return errors.Join(shared(), s.anyReady()) }
 	mux := s.opsHandler(ready)
 	for _, route := range s.routes {
-		mux.Handle("/readyz/"+route.Name, readiness(func() error { return errors.Join(shared(), route.Ready()) }))
+		mux.Handle("/readyz/"+route.Name, readiness(func() error { return errors.Join(shared(), route.fault()) }))
 	}
 	s.Serve(s.ops.Listen, s.ops.TLS, mux)
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},

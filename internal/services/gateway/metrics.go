@@ -32,6 +32,9 @@ func (w *Worker) exportBacklog(route *intake.Route) {
 		metrics.GaugeFunc("trestle_gateway_queued", "Payments that are in no batch yet.", func() float64 { return float64(backlog().Queued) })
 		metrics.GaugeFunc("trestle_gateway_deferred", "Queued payments that wait for a reason of their own.", func() float64 { return float64(backlog().Deferred) })
 		metrics.GaugeFunc("trestle_gateway_sending", "Payments that are in a batch, and in no block.", func() float64 { return float64(backlog().Sending) })
+		metrics.GaugeFunc("trestle_gateway_queue_stands_still", "1 while /readyz/ROUTE says so of the queue.", func() float64 {
+			return service.Indicator(w.standstills[queue].get() != nil)
+		})
 		metrics.GaugeFunc("trestle_gateway_oldest_queued_seconds", "The age of the first payment in the queue that is not deferred.", func() float64 {
 			if oldest := backlog().Oldest; !oldest.IsZero() {
 				return time.Since(oldest).Seconds()

@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 			defer nodes.Close()
 			w.BookLedgers[side] = statement.NewLedger(nodes, end.Token)
 		}
-		part.Ready, around.Routes = w.Ready, append(around.Routes, w)
+		part.Ready, part.Trouble, around.Routes = w.Ready, w.Standstill, append(around.Routes, w)
 	}
 	if around.Screen, err = config.Screening.Open(); err != nil {
 		return err

@@ -43,6 +43,7 @@ type Worker struct {
 	store atomic.Pointer[store.Store] // nil until it is open
 	// These say why the database cannot be used, why it takes no payments, and why the ledgers cannot be read.
 	database, writes, ledgers lastError
+	standstills               [len(store.Queues)]lastError
 }
 
 // Ready returns why the route's /readyz fails, or nil.
@@ -52,6 +53,14 @@ func (w *Worker) Ready() error {
 		writes = cmp.Or(db.Fault(), writes)
 	}
 	return errors.Join(w.database.get(), writes, w.ledgers.get())
+}
+
+// Standstill returns why some of the route's queues stand still, or nil.
+func (w *Worker) Standstill() (all error) {
+	for i := range w.standstills {
+		all = errors.Join(all, w.standstills[i].get())
+	}
+	return all
 }
 
 // prepare returns what the API needs of the route, and the tasks that do its work.
@@ -128,7 +137,11 @@ func (w *Worker) serve(ctx context.Context, route *intake.Route) {
 		if err := route.Refresh(ctx); err != nil {
 			return w.database.set(err)
 		}
-		return w.database.set(cmp.Or(route.Stale(), moving.check(route.Backlog(), time.Now())))
+		backlog, now := route.Backlog(), time.Now()
+		for _, queue := range store.Queues {
+			_ = w.standstills[queue].set(moving.standstill(queue, backlog.Queues[queue], now))
+		}
+		return cmp.Or(w.database.set(cmp.Or(route.Stale(), moving.check(backlog, now))), w.Standstill())
 	})(ctx)
 }
 

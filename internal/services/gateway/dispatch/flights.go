@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/protocol"
 )
 
 // flights has the batches that are being sent. Their carriers say which of them wait for a block, so sealing never waits for following.
@@ -64,13 +63,15 @@ func (f *flights) of(queue store.Queue) (sum flight) {
 	return sum
 }
 
-// gasOn returns what each account has in flight on a ledger. The batches of an earlier term are not counted.
-func (f *flights) gasOn(side protocol.Side) map[string]int64 {
+// gasAhead returns what each account has in flight on a queue's ledger. It leaves out the batches of an earlier term, and those of other
+// queues that have waited for longer than some patience. They may have another key, which cannot send.
+func (f *flights) gasAhead(queue store.Queue, patience time.Duration) map[string]int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	sums := map[string]int64{}
 	for _, b := range f.byNumber {
-		if b.queue.Source() == side && b.gas != nil && b.isAwaited() {
+		isRival := b.queue.Source() == queue.Source() && time.Since(b.takenAt) <= patience
+		if (b.queue == queue || isRival) && b.gas != nil && b.isAwaited() {
 			for account, gas := range b.gas {
 				sums[account] += gas
 			}

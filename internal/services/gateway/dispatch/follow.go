@@ -114,10 +114,10 @@ func (f *follower) run(ctx context.Context) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		var doubtful *followed // that which has waited longest
-		now, final := time.Now(), f.blocks.Final()
+		now, final, failing := time.Now(), f.blocks.Final(), 0.0
 		for _, b := range f.open {
 			if b.failure != nil {
-				failure = b.failure
+				failure, failing = b.failure, failing+1
 			}
 			switch urgency := f.urgencyOf(b, now); {
 			case urgency == following.Moved && b.isUnseen:
@@ -138,6 +138,7 @@ func (f *follower) run(ctx context.Context) {
 			f.reviewedAt = now
 			f.begin(ctx, doubtful, toReview, again)
 		}
+		f.metrics.failing.WithLabelValues(f.queue.String()).Set(failing)
 		return failure
 	})
 }

@@ -11,11 +11,11 @@ import (
 )
 
 type metrics struct {
-	leader                   prometheus.Gauge
-	terms, screeningFailures prometheus.Counter
-	batches, changes, visits *prometheus.CounterVec
-	open, inFlight, doubts   *prometheus.GaugeVec
-	sealing                  *prometheus.HistogramVec
+	leader                          prometheus.Gauge
+	terms, screeningFailures        prometheus.Counter
+	batches, changes, visits        *prometheus.CounterVec
+	open, inFlight, failing, doubts *prometheus.GaugeVec
+	sealing                         *prometheus.HistogramVec
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
@@ -35,6 +35,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		visits:            counter("trestle_gateway_visits_total", "Times that a batch was compared with the ledgers.", "queue"),
 		open:              gauge("trestle_gateway_open_batches", "Batches with a payment that has not ended.", "queue"),
 		inFlight:          gauge("trestle_gateway_batches_in_flight", "Batches that are sealed and in no block.", "queue"),
+		failing:           gauge("trestle_gateway_unread_batches", "Batches whose last comparison with the ledgers failed.", "queue"),
 		doubts:            gauge("trestle_gateway_payments_in_doubt", "Payments that wait for an operator to settle them."),
 		sealing: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "trestle_gateway_sealing_seconds", Help: "Time to read, screen, judge and seal the front of a queue.",
@@ -46,6 +47,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 func (m metrics) clear() {
 	m.open.Reset()
 	m.inFlight.Reset()
+	m.failing.Reset()
 	m.doubts.Reset()
 }
 

@@ -161,16 +161,32 @@ func recheckEnds(ctx context.Context, tracker *following.Tracker, branches *foll
 		return err
 	}
 	var erased []store.Report
+	var onward []int64
 	for i := range shown {
 		seq := batch.Members[i].Seq
-		if now, end := &shown[i], ends.BySeq[seq]; now.Status != end.Status || now.Source != end.Source || now.Destination != end.Destination || mayBeRevived(seq) {
+		if end := ends.BySeq[seq]; !keepsEnd(&shown[i], &end) || mayBeRevived(seq) {
 			erased = append(erased, store.Report{Seq: seq, Event: payment.Doubted{Why: payment.Erased, End: end}})
+		} else if end.SecondLeg.Transfer.Valid() {
+			onward = append(onward, seq)
 		}
 	}
-	if len(erased) == 0 {
-		return nil
+	if len(onward) > 0 {
+		err = db.Unanchor(ctx, onward)
 	}
-	return db.Record(ctx, ends.Batch, erased)
+	if len(erased) > 0 && err == nil {
+		err = db.Record(ctx, ends.Batch, erased)
+	}
+	return err
+}
+
+// keepsEnd reports whether a route's own two ledgers still show an end. What the last ledger of an onward payment shows, and
+// whether that can be read at all, is for RecheckOnward to judge.
+func keepsEnd(now, end *payments.Progress) bool {
+	isUnread, hasArrived := now.Reason.Code == string(transfer.ForRoute), end.Status == payments.Succeeded && now.SecondLeg == end.SecondLeg
+	if end.SecondLeg.Transfer.Valid() && (isUnread || hasArrived) {
+		return now.Source == end.Source
+	}
+	return now.Status == end.Status && now.Source == end.Source && now.Destination == end.Destination
 }
 
 // recheckBlockless is recheckEnds for failures that have no block on record. It asks the ledger about each order, so a checkpoint vouches for those too.

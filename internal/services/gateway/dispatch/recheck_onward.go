@@ -20,7 +20,10 @@ import (
 func RecheckOnward(ctx context.Context, nodes *sending.Client, tracker *following.Tracker, db *store.Store) (failures error) {
 	for _, route := range nodes.Network {
 		if route.Name != nodes.Route.Name {
-			_, err := standingView(ctx, tracker, db, route.Brindle.ChainID, false)
+			view, err := standingView(ctx, tracker, db, route.Brindle.ChainID, false)
+			if view != nil {
+				err = db.NoteAnchorsStand(ctx, route.Brindle.ChainID)
+			}
 			failures = errors.Join(failures, err)
 		}
 	}

@@ -132,7 +132,7 @@ func (q *sealer) step(term context.Context, again service.Wake) error {
 	putOff := q.suspects.offer(suspects)
 	if asked.isDown { // Deferred payments keep no order, so those that need the hook make way for those that do not.
 		for i := range unasked {
-			putOff = append(putOff, store.Report{Seq: unasked[i].Seq, Event: payment.Blocked{Reason: unasked[i].Deferral, Until: began.Add(hookTimeout)}})
+			putOff = append(putOff, store.Report{Seq: unasked[i].Seq, Event: payment.Postponed{Until: began.Add(hookTimeout)}})
 		}
 		unasked = nil
 	}
@@ -193,7 +193,8 @@ func (q *sealer) noteFitness(asked round) {
 		return isSo && time.Since(*since) > unfitAfter
 	}
 	hasAsked := asked.isDown || len(asked.allowed)+len(asked.others)+len(asked.failed) > 0
-	if hasAsked && lasts(&q.downSince, asked.isDown) || lasts(&q.stalledSince, q.stall().Code != "") {
+	stall := q.stall()
+	if hasAsked && lasts(&q.downSince, asked.isDown) || lasts(&q.stalledSince, stall.Code != "" && stall != payment.ForGas) {
 		q.giveWay(q.end)
 	}
 }
@@ -294,7 +295,16 @@ func (q *sealer) plan(ctx context.Context, allowed []store.Payment) (plan Plan, 
 	return plan, err
 }
 
+// hasStuckBatch reports whether a batch has waited for longer than the blocks that may be in flight explain.
+func (q *sealer) hasStuckBatch() bool {
+	_, blockTime := q.tracker.Pace(q.queue.Source())
+	return q.flights.of(q.queue).longest > max(payment.StandstillAfter, (blocksInFlight+2)*min(blockTime, maxTimedBlock))
+}
+
 func (q *sealer) setWaiting(ctx context.Context, reason payments.Reason) error {
+	if (reason.Code == "" || reason.Code == payment.LedgerBusy) && q.hasStuckBatch() {
+		reason = payment.ForStuckBatch
+	}
 	if q.fresh != nil || q.waiting != nil && *q.waiting == reason {
 		return nil
 	}

@@ -41,7 +41,7 @@ func (q *sealer) withinShares(queued []store.Payment) (_ []store.Payment, mayGoO
 		return queued, true
 	}
 	_, blockTime := q.tracker.Pace(side)
-	return admit(queued, q.flights.gasOn(side), roomOf(head.MaxGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, head) })
+	return admit(queued, q.flights.gasAhead(q.queue, patienceFor(blockTime)), roomOf(head.MaxGas, blockTime), func(p *store.Payment) int64 { return q.gasOf(p, head) })
 }
 
 // admit takes payments that are in turn, and adds their gas to what their accounts have in flight. An account that has none may always send one.

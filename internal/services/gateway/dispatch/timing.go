@@ -56,10 +56,15 @@ func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) tim
 	return now.Add(-ago)
 }
 
+// patienceFor is how long a batch may wait for a block while a ledger takes them in good time.
+func patienceFor(blockTime time.Duration) time.Duration {
+	const slack = 6400 * time.Millisecond
+	return min(blockTime, maxTimedBlock) + slack
+}
+
 // isBusy reports whether sealing must wait, so that the rest of a backlog can still be cancelled. The short batches of a block and some seconds may always be in flight.
 // More may while the ledger takes them in good time.
 func (p packing) isBusy(f flight, blockTime time.Duration) bool {
-	const slack = 6400 * time.Millisecond
-	patience := min(blockTime, maxTimedBlock) + slack
+	patience := patienceFor(blockTime)
 	return f.batches >= int(patience/p.linger) && f.longest > patience
 }

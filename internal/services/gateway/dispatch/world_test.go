@@ -46,6 +46,7 @@ type world struct {
 	screen        dispatch.Screener
 	accepted      int
 	lacksTreasury bool
+	sponsorKey    keys.Key // or nil for the company's
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -73,6 +74,10 @@ func (w *world) start(name string) *replica {
 	c, link := w.Connect()
 	db, log := w.open(), slog.New(slog.NewTextHandler(w.Output(), nil)).With("replica", name)
 	own := treasury.New(treasury.Config{Client: c, Key: company, Store: db, Log: log, Registry: prometheus.NewRegistry()})
+	payer := w.sponsorKey
+	if payer == nil {
+		payer = company
+	}
 	d := dispatch.New(dispatch.Options{
 		Store: db, Client: c, Replica: name, Screen: w.screen, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) (carriers []dispatch.Carrier, err error) {
@@ -80,7 +85,7 @@ func (w *world) start(name string) *replica {
 			if !w.lacksTreasury {
 				carriers, err = own.Carriers(ctx, room)
 			}
-			return append(carriers, sponsor.New(c, db, company, protocol.Deposits, room, log), sponsor.New(c, db, company, protocol.Payouts, room, log)), err
+			return append(carriers, sponsor.New(c, db, payer, protocol.Deposits, room, log), sponsor.New(c, db, payer, protocol.Payouts, room, log)), err
 		},
 	})
 	ctx, stop := context.WithCancel(w.Context())

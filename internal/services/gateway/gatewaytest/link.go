@@ -27,6 +27,7 @@ type Link struct {
 	roundTrip            atomic.Int64
 	slowBlock            atomic.Uint64
 	onLogs               atomic.Pointer[func(context.Context, ethereum.FilterQuery) error]
+	swallows             atomic.Bool
 	refuses              atomic.Bool
 	silent, lagging      atomic.Pointer[ledger]
 	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
@@ -70,6 +71,9 @@ func (k *Link) PruneLogs() {
 
 // RefuseTransactions has the nodes answer all other requests.
 func (k *Link) RefuseTransactions(refuses bool) { k.refuses.Store(refuses) }
+
+// SwallowTransactions has the nodes take transactions, and lose them.
+func (k *Link) SwallowTransactions(swallows bool) { k.swallows.Store(swallows) }
 
 // Silence makes every request to one ledger time out.
 func (k *Link) Silence(side protocol.Side) { k.silent.Store(&k.ledgers.ledgers[side]) }
@@ -121,6 +125,8 @@ func serve[T any](ctx context.Context, n node, answer func() (T, error)) (none T
 func (n node) Send(ctx context.Context, tx *types.Transaction) error {
 	if n.link.refuses.Load() {
 		return refusal("transactions are not allowed")
+	} else if n.link.swallows.Load() {
+		return nil
 	}
 	arrive := func(ctx context.Context) error {
 		_, err := serve(ctx, n, func() (bool, error) { return true, n.ledger.admit(tx) })

@@ -65,6 +65,15 @@ func (s State) whileQueued(event Event) (Step, error) {
 		}
 		return s.wait(payments.Reason{}, time.Time{}), nil
 
+	case Postponed:
+		if isWithheld || s.Reason.Code == Allowed {
+			return Step{}, ErrUnchanged
+		}
+		return s.wait(s.Reason, e.Until), nil
+
+	case FoundPaid: // The leader finds its transfer when it next reads it, which must not be after a long hold.
+		return s.whileQueued(Unblocked{})
+
 	case FloatDry:
 		if isWithheld || s.ReturnedAt != (transfer.AsOf{}) { // SECURITY: a deep reorg could still have its earlier batch pay it from the float.
 			return Step{}, ErrUnchanged

@@ -66,6 +66,8 @@ func TestLives(t *testing.T) {
 		"a denied order is paid by a stranger":           {true, life{deny, found, seen(payments.Succeeded)}, "succeeded "},
 		"a denial is final":                              {false, life{hold, deny, allow}, "failed screening_denied"},
 		"a decision overtakes the hold":                  {false, life{allow, hold}, "queued screening_allowed"},
+		"a decision overtakes a postponement":            {false, life{hold, allow, payment.Postponed{Until: now}}, "queued screening_allowed"},
+		"a postponement keeps the hold":                  {false, life{hold, payment.Postponed{Until: now}}, "queued screening_hold"},
 		"an unclear answer is no approval":               {false, life{screened("Allow ")}, "queued screening_unavailable"},
 		"a doubt waits for an operator":                  {false, life{sealed, doubt, seen(payments.Succeeded), payment.Returned{}}, "sending in_doubt"},
 		"what a block has is not sent again":             {false, life{sealed, doubt, decided(payment.Unpaid, payments.Sent)}, "sending in_doubt"},
@@ -90,7 +92,7 @@ func TestLives(t *testing.T) {
 }
 
 func TestNoOrderOfEventsBreaksAPromise(t *testing.T) {
-	events := []payment.Event{cancel, allow, deny, hold, short, payment.Unblocked{}, late, used, sealed, found, payment.Returned{}, doubt}
+	events := []payment.Event{cancel, allow, deny, hold, short, payment.Unblocked{}, payment.Postponed{Until: now}, late, used, sealed, found, payment.Returned{}, doubt}
 	for _, status := range []payments.Status{payments.Sending, payments.Sent, payments.Owed, payments.Succeeded, payments.Refunded, payments.Voided} {
 		events = append(events, seen(status), payment.Doubted{Why: payment.Erased, End: seen(status).Progress})
 		for _, decision := range payment.Decisions {

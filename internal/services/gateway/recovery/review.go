@@ -60,7 +60,10 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, keyOf(p))
 			return nil
 		}
-		if found == store.Made || p.Refill || payment.IsWithheld(p.Reason) {
+		if found == store.Made {
+			return c.Store.Review(ctx, store.KeyID(p), payment.FoundPaid{})
+		}
+		if p.Refill || payment.IsWithheld(p.Reason) {
 			return nil
 		}
 		if found == store.Stopped {

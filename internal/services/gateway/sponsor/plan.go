@@ -22,7 +22,7 @@ const longestDeferral = time.Minute
 // A busy sender's orders keep their places in the queue while a gap in its numbers passes. Deferred, they would hold up its next ones in turn.
 const aheadFor, mostAhead = 5 * time.Second, client.MaxBatch
 
-var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
+var forSending = payments.Reason{Code: payment.CannotSend, Message: "Batches of orders cannot be sent. The gateway's log says why."}
 
 var forLostOrder = payments.Reason{
 	Code:    payment.OrderRefused,
@@ -40,8 +40,8 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Queue, queued []store.Paymen
 		plan.Waiting = payments.Reason{Code: "paused", Message: err.Error()}
 	} else if err != nil {
 		return plan, err
-	} else if c.sponsor.IsStalled() {
-		plan.Waiting, batches = forSending, nil
+	} else if stall := c.Stall(); stall.Code != "" {
+		plan.Waiting, batches = stall, nil
 	}
 	batches = c.holdBackOrphans(ctx, batches, bySeq)
 	c.planned.Clear()

@@ -14,6 +14,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/payment"
@@ -141,7 +142,9 @@ func (c *Carrier) Obstacle(seq int64) payments.Reason {
 
 // Stall implements dispatch.Explainer.
 func (c *Carrier) Stall() payments.Reason {
-	if c.sponsor.IsStalled() {
+	if why := c.sponsor.Stall(); errors.Is(why, txmgr.ErrCannotPay) {
+		return payment.ForGas
+	} else if why != nil {
 		return forSending
 	}
 	return payments.Reason{}

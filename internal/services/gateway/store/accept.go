@@ -237,7 +237,7 @@ func (t *session) answerRepeat(c *candidate, d *decision) bool {
 
 // presentNew shows a payment that has no Seq yet.
 func (t *session) presentNew(p Payment) payments.Payment {
-	return t.store.present(p, t.store.claimOf(p).ref, payments.Progress{Status: payments.Queued, Reason: t.state.Queues[p.Queue].Waiting})
+	return t.store.present(p, t.store.claimOf(p).ref, payments.Progress{Status: payments.Queued, Reason: t.reasonInQueue(p.Queue, p.Created)})
 }
 
 // checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -57,6 +58,57 @@ func (s *Store) Anchor(ctx context.Context, seqs []int64, chainID uint64, at tra
 		t.exec("UPDATE gateway_onward_ends SET chain = $2, block = $3, hash = $4 WHERE seq = ANY($1)", seqs, int64(chainID), int64(at.Number), at.Hash[:])
 		return nil
 	})
+}
+
+// Unanchor has the ends of some payments compared with their last ledgers again.
+func (s *Store) Unanchor(ctx context.Context, seqs []int64) error {
+	return s.Anchor(ctx, seqs, 0, transfer.Block{})
+}
+
+// NoteAnchorsStand records that a last ledger has just been found to have all of its anchors.
+func (s *Store) NoteAnchorsStand(ctx context.Context, chainID uint64) error {
+	return s.write(ctx, func(t *session) error {
+		put(&t.state.AnchorsStood, chainID, t.now)
+		return nil
+	})
+}
+
+// isWatched reports whether a last ledger has been read lately. Pruning keeps in step with those that have.
+func (t *session) isWatched(chainID uint64) bool {
+	return t.now-t.state.AnchorsStood[chainID] < time.Minute.Microseconds()
+}
+
+// lastOnwardCheck is lastCheck for the last ledgers that are watched.
+func (t *session) lastOnwardCheck() int64 {
+	oldest := t.now
+	for chainID, at := range t.state.AnchorsStood {
+		if t.isWatched(chainID) {
+			oldest = min(oldest, at)
+		}
+	}
+	return oldest
+}
+
+// withoutUnwatched leaves out the onward payments whose last ledger is not watched, and has their pages pruned again after another retention.
+//
+// SECURITY: a reorg there may have erased their ends. The other payments do not wait for that ledger.
+func (t *session) withoutUnwatched(seqs []int64, pages []*page, before int64) ([]int64, error) {
+	isKept := map[int64]bool{}
+	err := t.each(func(rows scanner) error {
+		var seq int64
+		var chainID uint64
+		err := rows.Scan(&seq, &chainID)
+		isKept[seq] = !t.isWatched(chainID)
+		return err
+	}, "SELECT seq, chain FROM gateway_onward_ends WHERE seq = ANY($1)", seqs)
+	for _, p := range pages {
+		for seq := range p.all() {
+			if isKept[seq] {
+				p.ended = max(t.now, before) + time.Minute.Microseconds()
+			}
+		}
+	}
+	return slices.DeleteFunc(seqs, func(seq int64) bool { return isKept[seq] }), err
 }
 
 // Unanchored returns the first onward payments after a Seq whose ends have no anchor, by their batches. It also returns the last Seq

@@ -144,7 +144,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		at := t.slot(p.Seq).stage
 		progress := payments.Progress{Status: statuses[at], Reason: verdicts[p.Seq].Reason}
 		if at == queued {
-			progress.Reason = waiting
+			progress.Reason = t.reasonInQueue(t.slot(p.Seq).queue, p.Created)
 		} else if code := progress.Reason.Code; at == cancelled && code != payment.InDoubt && code != payment.Settled {
 			progress.Reason = payments.Reason{}
 		}
@@ -152,6 +152,14 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		shown.AsDeposit = t.slot(p.Seq).queue != p.Queue
 		return shown
 	}), nil
+}
+
+// reasonInQueue is that of a payment which waits for its turn. One that has waited long has a reason even if no leader gives any.
+func (t *session) reasonInQueue(queue Queue, created time.Time) payments.Reason {
+	if !created.IsZero() && timeOf(t.now).Sub(created) > payment.StandstillAfter {
+		return cmp.Or(t.state.Queues[queue].Waiting, payment.ForTurn)
+	}
+	return t.state.Queues[queue].Waiting
 }
 
 // present returns a payment as the API shows it.

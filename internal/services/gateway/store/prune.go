@@ -26,7 +26,7 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 		if err != nil {
 			return false, err
 		}
-		return t.prune(min(t.longerAgoThan(retention), checkedAt-retention.Microseconds()))
+		return t.prune(min(t.longerAgoThan(retention), min(checkedAt, t.lastOnwardCheck())-retention.Microseconds()))
 	})
 	if err == nil {
 		err = cmp.Or(s.supplyOlder(ctx), s.mergeIndexes(ctx, true), s.read(ctx, (*session).checkDeferrals))
@@ -105,6 +105,9 @@ func (t *session) prunePayments(before int64) (bool, error) {
 		p.ended, p.isChanged = 0, true // A recovery may have reopened all of its payments that had ended.
 	}
 	if seqs, err = t.withoutDoubted(seqs); err == nil {
+		seqs, err = t.withoutUnwatched(seqs, pages, before)
+	}
+	if err == nil {
 		err = t.keepKeys(seqs)
 	}
 	if err != nil {

@@ -42,6 +42,9 @@ type state struct {
 
 	Compared [len(protocol.Sides)]Compared `json:",omitzero"`
 
+	// AnchorsStood has when each last ledger of onward payments was last found to have their anchors, by chain ID.
+	AnchorsStood map[uint64]int64 `json:",omitempty"`
+
 	// PrunedDeadline is the latest valid_before of an order that has been pruned.
 	PrunedDeadline uint64 `json:",omitzero"`
 

@@ -15,6 +15,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/service"
@@ -35,14 +36,14 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
-// CannotSend is the code of a reason that lasts until an operator or the ledger does something.
-const CannotSend = "cannot_send"
+// FloatShort is the code of instant payments that wait for a refill.
+const FloatShort = "float_short"
 
 var (
-	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills, or go as deposits after 10 s."}
+	forFloat    = payments.Reason{Code: FloatShort, Message: "The float is short, so instant payments wait in order for its refills, or go as deposits after 10 s."}
 	forChain    = payments.Reason{Code: "ledger_busy", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
-	forOwnBatch = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
-	forSending  = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
+	forOwnBatch = payments.Reason{Code: payment.CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
+	forSending  = payments.Reason{Code: payment.CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
 )
 
 // carrier is the dispatch.Carrier of one ledger.
@@ -96,7 +97,7 @@ func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Pa
 		return plan, err
 	}
 	if c.isStalled.Load() {
-		return dispatch.Plan{Waiting: forSending}, nil
+		return dispatch.Plan{Waiting: cmp.Or(c.Stall(), forSending)}, nil
 	}
 	type kind struct {
 		terms     store.Terms
@@ -234,10 +235,13 @@ func (c *carrier) Obstacle(seq int64) payments.Reason {
 
 // Stall implements dispatch.Explainer.
 func (c *carrier) Stall() payments.Reason {
-	if c.isStalled.Load() && !c.chain.IsRefused() {
-		return forSending
+	switch {
+	case !c.isStalled.Load() || c.chain.IsRefused():
+		return payments.Reason{}
+	case errors.Is(c.chain.Trouble(), txmgr.ErrCannotPay):
+		return payment.ForGas
 	}
-	return payments.Reason{}
+	return forSending
 }
 
 // EmptyBatch implements dispatch.Witness.

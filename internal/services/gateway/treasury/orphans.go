@@ -11,12 +11,13 @@ import (
 	"trestle.example/trestle/internal/engine/following"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/services/gateway/fills"
+	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
 var forRepair = payments.Reason{
-	Code:    CannotSend,
+	Code:    payment.CannotSend,
 	Message: "Its batch ran without it. It is sent again once both ledgers can be read and show that it was neither filled nor delivered, which may take a repair of the bridge.",
 }
 
