@@ -62,6 +62,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [filling-blocks](filling-blocks.md) | Smaller batches at the end of a block raise its releases to individuals from 3,768 to 4,264. |
 | [other-nodes](other-nodes.md) | After a refusal in unknown words, a sender halves its gas and does not raise its fee. |
 | [coordinator-review](coordinator-review.md) | Planning by cost had four faults. In one, recipients who emptied their accounts stopped all mints. |
+| [one-tariff](one-tariff.md) | One table of execution gas and new slots sizes every sender's batches under both forks. Gas limits still come from estimates. |
 | [bids-in-blocks-with-room](bids-in-blocks-with-room.md) | While blocks have room, no sender tips over 16 times the going rate. Under a throttle, the top price fell from 354 to 0.029 gwei. |
 | [carrying-onward](carrying-onward.md) | Coordinators find onward transfers from the ledger alone, and forward them with a key of their own. |
 | [filler](filler.md) | A filler counts what it has at risk from the ledgers, and so needs no disk. |

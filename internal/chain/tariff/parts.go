@@ -35,6 +35,8 @@ var (
 	// Order is the limit that each order gets, unless it is a compact burn. It has no Slots, because a call with a limit cannot count on
 	// state gas that an earlier order may have used up. So it covers eight: the token's nonce, a reference, three balances and a new lane.
 	Order = Work{400_000, 400_000 + 8*SlotGas, 0}
+	// RoomyOrder takes its place in the SDK, whose senders are more often wallets that check a passkey's signature.
+	RoomyOrder = Order.Plus(Work{200_000, 200_000, 0})
 	// AroundOrder is what the call spends on each besides.
 	AroundOrder = Work{70_000, 85_000, 0}
 	// AroundBurns is all of a call of compact burns but its orders, with three lanes that have never been used.

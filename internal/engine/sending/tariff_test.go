@@ -3,6 +3,7 @@ package sending
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -75,6 +76,21 @@ func TestTheTariffCoversASendersOwnBatches(t *testing.T) {
 					w.expectWithin(direction.Source(), fmt.Sprint(len(orders), " ", direction, " with ", kind), most.Plus(spare, tariff.Batch))
 				}
 			}
+		}
+	})
+}
+
+func TestAnEstimateCoversWhatItsBatchesTake(t *testing.T) {
+	underEachFork(t, func(w *live) {
+		rows, amounts := make([]Order, 60), slices.Repeat([]protocol.Amount{enginetest.Dollar}, 60)
+		for i := range rows {
+			rows[i] = Order{Direction: protocol.Deposits, To: bob, Amount: amounts[i], Reference: fmt.Sprint(i), IsRow: true}
+		}
+		const price = 2 // The base fee and the tip are a wei each.
+		expected := must.Get(w.EstimateLike(w.ctx, rows[0], amounts)).GasWei.Uint64() / price
+		must.Get(w.SendBatch(w.ctx, enginetest.Alice, rows))
+		if took := w.nodes[protocol.Ashgrove].lastGas; took > expected || took < expected/4*3 {
+			w.t.Errorf("they took %d gas, and %d was expected", took, expected)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import { checkChain, statusOf } from '../reading/ledger.ts'
 import { addressOf } from '../transactions/account.ts'
 import { sending } from './abortable.ts'
 
-/** The maximum number of orders in a batch. It keeps the transaction within every ledger's gas and size limits. */
+/** The maximum number of orders in a batch. Under Amsterdam, a ledger's blocks may hold fewer that have texts. */
 export const maxBatch = 500
 
 const noLink = { previous: toHex(0, { size: 24 }), id: zeroHash, tags: '0x' } as const
@@ -40,7 +40,7 @@ export const sendBatch = sending(async (trestle: Trestle, { orders: given, ...se
     const groups = groupsOf(await statusOf(lookup.source, head), orders)
     const data = callFor(trestle.deployment, orders[0], lookup.batches, groups)
     const spareGas = groups.reduce((gas, { firstRef, payments }) => gas + spareGasOf(firstRef, size(payments) / paymentSize), 0n)
-    return { data, spareGas }
+    return { data, spareGas, isBatch: orders.length > 1 }
   })
 })
 

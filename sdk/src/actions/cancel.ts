@@ -16,12 +16,14 @@ import { checkChain, statusOf } from '../reading/ledger.ts'
 import { batchesOf, type Use, usesOf } from '../reading/uses.ts'
 import { addressOf } from '../transactions/account.ts'
 import type { Job } from '../transactions/job.ts'
+import { parts } from '../transactions/parts.ts'
+import { countOf } from '../transactions/tariff.ts'
 import { transact } from '../transactions/transact.ts'
 import { inTurn, withPayer } from '../transactions/turns.ts'
 import { sending } from './abortable.ts'
 import type { States } from './look-up.ts'
 
-/** The most references that one call cancels. It keeps the transaction within every ledger's gas limit. */
+/** The most references that one call cancels. They may take several transactions. */
 export const maxCancel = 150
 
 export type CancelParameters = SenderOptions & { direction: Direction; references: readonly Reference[] } & Pick<
@@ -81,7 +83,8 @@ async function cancelOn(
     },
     async next(head) {
       // In ascending order, no number of the window makes another expire before its turn.
-      const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
+      const unused = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
+      const refs = unused.slice(0, countOf(head, [parts.runOfNumbers], parts.batch))
       const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
       const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
       return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }

@@ -9,6 +9,7 @@ import { resultOf } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { type Item, SponsoredOrders } from '../paying/sponsored.ts'
+import { readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { addressOf } from '../transactions/account.ts'
@@ -35,9 +36,10 @@ export const submitBatch = sending(
       const groups: Promise<[Item, Outcome][]>[] = []
       for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
         const all = items.filter(({ lookup }) => lookup.source === source)
+        const head = await readHead(trestle, source, payer).catch(() => undefined) // Each group meets that failure again.
         for (const carrier of new Map(carriers.map((each) => [each.name, each])).values()) {
           const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i]?.name === carrier.name)
-          for (const group of inGroups(alike, carrier.capacity(source)))
+          for (const group of inGroups(alike, head ? carrier.capacity(source, head) : alike.length))
             groups.push(submitGroup(trestle, payer, source, carrier, group, all))
         }
       }

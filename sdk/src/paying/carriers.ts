@@ -13,24 +13,35 @@ import { feeOf, laneOf, type Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { isByKey } from '../transactions/account.ts'
 import type { Step } from '../transactions/job.ts'
+import { parts } from '../transactions/parts.ts'
+import { countOf, gasOf, type Rules } from '../transactions/tariff.ts'
 import { type Authorization, callOf, fieldsOf, suitsPacking, typedOrder } from './authorization.ts'
 import { packPayment } from './groups.ts'
 
 /** Where, when and from whom a call is made. */
 export type Setting = { deployment: RouteIn; source: Ledger; status: Status; head: Head; payer: Address }
 
-/** The most that one order of the Sponsor's may use. With the next two, it keeps a call within a transaction's gas and size. */
-export const gasPerOrder = 600_000
-const maxSponsored = 20
+/** The most that one order of the Sponsor's may use. */
+export const gasPerOrder = (rules: Rules): bigint => gasOf(rules, parts.order)
+/** These keep a call within a transaction's size. */
+const [maxSponsored, maxCompact] = [20, 500]
 export const maxSignatureBytes = 4096
 /** Covers one more Queued event in each lane. */
 const spareGasOfBurns = 30_000n
+
+/** A token that is its own mint burns at a fraction of the gas of one behind an adapter. */
+function compactCapacity({ custodian, token }: Ledger, rules: Rules, hasFee: boolean): number {
+  const [burn, fee] = isAddressEqual(custodian, token)
+    ? [parts.signedBurn, parts.burnFee]
+    : [parts.issuersBurn, parts.issuersBurnFee]
+  return Math.min(maxCompact, countOf(rules, hasFee ? [burn, fee] : [burn], parts.aroundBurns))
+}
 
 export type Carrier = {
   /** Orders can share a transaction if their carriers have one name. */
   name: string
   /** The most orders in one transaction. */
-  capacity(source: Ledger): number
+  capacity(source: Ledger, rules: Rules): number
   /** Simulates the call, and says of each order whether it would be carried out. */
   wouldPass(setting: Setting, signed: readonly Authorization[]): Promise<boolean[]>
   step(setting: Setting, signed: readonly Authorization[]): Step
@@ -38,11 +49,13 @@ export type Carrier = {
 
 const bySponsor: Carrier = {
   name: 'submit',
-  capacity: () => maxSponsored,
+  capacity: (_, rules) => Math.min(maxSponsored, countOf(rules, [parts.order, parts.aroundOrder], parts.spare)),
   async wouldPass(setting, signed) {
     const at = { account: setting.payer, blockHash: setting.head.hash }
     const simulate = (group: Authorization[]) => simulateContract(setting.source.node, { ...sponsor(setting, group), ...at })
-    return (await Promise.all(inGroups(signed, maxSponsored).map(simulate))).flatMap(({ result }) => result)
+    return (await Promise.all(inGroups(signed, bySponsor.capacity(setting.source, setting.head)).map(simulate))).flatMap(
+      ({ result }) => result,
+    )
   },
   // SECURITY: an order may use more gas in a block than in a simulation. Each is allowed its most, so that none can fail the rest.
   step(setting, signed) {
@@ -51,15 +64,14 @@ const bySponsor: Carrier = {
       to: call.address,
       data: encodeFunctionData(call),
       value: call.value,
-      spareGas: BigInt(gasPerOrder * (signed.length - 1)),
+      spareGas: gasPerOrder(setting.head) * BigInt(signed.length - 1),
     }
   },
 }
 
 const byBurnSigned: Carrier = {
   name: 'burnSigned',
-  // A token that is its own mint burns at a fraction of the gas of one behind an adapter.
-  capacity: ({ custodian, token }) => (isAddressEqual(custodian, token) ? 500 : 64),
+  capacity: (source, rules) => compactCapacity(source, rules, false),
   // The call only counts the orders that it carries out. If it would leave one out, the Sponsor tells which.
   async wouldPass(setting, signed) {
     const at = { account: setting.payer, blockHash: setting.head.hash }
@@ -94,8 +106,7 @@ function byBurnPacked(deployment: RouteIn, { order }: Authorization): Carrier {
   }
   return {
     name: `burnPacked ${chainId} ${feeRecipient} ${submitter}`.toLowerCase(),
-    // A fee takes as much gas again.
-    capacity: (source) => byBurnSigned.capacity(source) / (order.feeTo ? 2 : 1),
+    capacity: (source, rules) => compactCapacity(source, rules, Boolean(order.feeTo)),
     async wouldPass(setting, signed) {
       if (submitter !== zeroAddress && !isAddressEqual(submitter, setting.payer)) return signed.map(() => false)
       const at = { account: setting.payer, blockHash: setting.head.hash }
@@ -161,12 +172,12 @@ function burnSigned({ status }: Setting, signed: readonly Authorization[]) {
   } as const
 }
 
-function sponsor({ deployment, source, status }: Setting, signed: readonly Authorization[]) {
+function sponsor({ deployment, source, status, head }: Setting, signed: readonly Authorization[]) {
   const target = status.contracts.endpoint
   const orders = signed.map((each) => ({
     target,
     fee: feeOf(status, [each.order]),
-    gas: gasPerOrder,
+    gas: Number(gasPerOrder(head)),
     data: callOf(deployment, each).data,
   }))
   const value = orders.reduce((sum, { fee }) => sum + fee, 0n)

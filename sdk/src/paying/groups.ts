@@ -4,16 +4,13 @@ import { toUnits } from '../model/amount.ts'
 import { isNumbered, numberOf, refPlus } from '../model/numbered.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { laneOf, type Status } from '../reading/ledger.ts'
+import { parts } from '../transactions/parts.ts'
+import { gasOf } from '../transactions/tariff.ts'
 
 export type Group = { firstRef: Hash; texts: Hex; payments: Hex }
 
 /** Other people's transfers move the chunks' boundaries after an estimate, which can give a group one more Queued event. */
 const gasPerLog = 7_000n
-/**
- * A run of numbers that a later run overtakes writes two new slots for each page of 128 that it touches, and one that overtakes
- * another writes one. A slot is priced as under Amsterdam, where it costs most.
- */
-const gasPerSlot = 115_000n
 
 export const packPayment = ({ to, amount }: Order): Hex => concat([to.toLowerCase() as Hex, toHex(toUnits(amount), { size: 5 })])
 
@@ -42,8 +39,8 @@ export function groupsOf(status: Pick<Status, 'laneLimits'>, orders: readonly Or
   return groups
 }
 
-/** The gas that a group of `count` payments may need beyond its estimate, whatever else runs before it. */
+/** The gas that a group of `count` payments may need beyond its estimate, whatever else runs before it, under the dearest rules. */
 export function spareGasOf(firstRef: Hash, count: number): bigint {
   const pages = isNumbered(firstRef) ? Math.ceil(((numberOf(firstRef) % 128) + count) / 128) : 0
-  return gasPerLog + 2n * gasPerSlot * BigInt(pages)
+  return gasPerLog + gasOf({ isAmsterdam: true }, parts.runOfNumbers) * BigInt(pages)
 }

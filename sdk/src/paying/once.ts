@@ -1,5 +1,5 @@
 // What every way of sending one sender's orders shares.
-import type { Address, Hex } from 'viem'
+import type { Address } from 'viem'
 import type { Payer, Trestle } from '../client.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
 import { totalOf } from '../model/order.ts'
@@ -8,7 +8,7 @@ import type { Abortable } from '../plumbing/poll.ts'
 import { type Head, readHead } from '../reading/head.ts'
 import { feeOf, statusOf } from '../reading/ledger.ts'
 import { addressOf, type Signer } from '../transactions/account.ts'
-import type { Attempts, Job } from '../transactions/job.ts'
+import type { Attempts, Job, Step } from '../transactions/job.ts'
 import { transact } from '../transactions/transact.ts'
 import { allowanceOf, inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.ts'
 import { admit } from './admit.ts'
@@ -23,7 +23,7 @@ import type { PaymentLookup, Sent } from './paid.ts'
 export type SenderOptions = Abortable & ReadOptions & { account: Signer }
 
 /** Builds the payment's call to the end in service, just after the lookup has found its orders unpaid. */
-type Build = (at: { head: Head; endpoint: Address; byAllowance: boolean }) => Promise<{ data: Hex; spareGas: bigint }>
+type Build = (at: { head: Head; endpoint: Address; byAllowance: boolean }) => Promise<Pick<Step, 'data' | 'spareGas' | 'isBatch'>>
 
 /** Sends the lookup's orders until one of their references is used. The contract refuses a call whose reference is. */
 export async function sendOnce(

@@ -109,7 +109,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
       }
     }, fresh)
 
-    const offered = this.#open
+    const offered = this.#open.slice(0, this.#carrier.capacity(source, head)) // They may have been grouped before a fork.
     return offered.length > 0 ? this.#carrier.step(setting, signedOf(offered)) : undefined
   }
 
@@ -179,10 +179,10 @@ async function refuseFailing({ deployment, source, status, head, payer }: Settin
     to: status.contracts.endpoint,
     data,
     value,
-    gas: BigInt(gasPerOrder),
+    gas: gasPerOrder(head),
     blockHash: head.hash,
   }
   const reason = await call(source.node, alone).then(() => undefined, revertReason)
-  const how = reason ? `with ${reason}` : `after the orders before it, or for needing over ${gasPerOrder} gas`
+  const how = reason ? `with ${reason}` : `after the orders before it, or for needing over ${gasPerOrder(head)} gas`
   return refuse(head, 'would_revert', `${source.name} would reject it ${how}.`)
 }

@@ -19,10 +19,16 @@ const logFields = [...placeFields, 'address', 'topics', 'data', 'logIndex']
 const pick = (from: unknown, fields: string[]): object => Object.fromEntries(fields.map((name) => [name, Object(from)[name]]))
 const logsOf = (logs: unknown): object[] => (logs as unknown[]).map((log) => pick(log, logFields))
 
+/** Before Amsterdam, a node may leave out its field or give null. */
+const blockOf = (block: unknown): object => ({
+  ...pick(block, blockFields),
+  blockAccessListHash: Object(block).blockAccessListHash ?? null,
+})
+
 /** SECURITY: kinds of node add fields of their own, so only these are compared, and nothing else is passed on. */
 const shapes: Record<string, (reply: unknown) => unknown> = {
-  eth_getBlockByHash: (block) => pick(block, blockFields),
-  eth_getBlockByNumber: (block) => pick(block, blockFields),
+  eth_getBlockByHash: blockOf,
+  eth_getBlockByNumber: blockOf,
   eth_getLogs: logsOf,
   eth_getTransactionByHash: (tx) => pick(tx, ['hash', 'blockNumber', 'from', 'to', 'input', 'value']),
   eth_getTransactionReceipt: (receipt) => ({ ...pick(receipt, [...placeFields, 'status']), logs: logsOf(Object(receipt).logs) }),

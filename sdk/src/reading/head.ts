@@ -17,6 +17,9 @@ export type Head = {
   number: bigint
   timestamp: bigint
   baseFeePerGas: bigint | null
+  gasLimit: bigint
+  /** Whether it has that fork's prices of gas. */
+  isAmsterdam: boolean
   /** Such as "Ashgrove block 12". */
   label: string
   asOf: AsOf
@@ -47,11 +50,12 @@ export async function readHead(trestle: Trestle, ledger: Ledger, { minBlock, sig
 
   const { block, company } = newest
   company.size++
-  const { hash, parentHash, number, timestamp, baseFeePerGas } = block
+  const { hash, parentHash, number, timestamp, baseFeePerGas, gasLimit } = block
+  const prices = { baseFeePerGas, gasLimit, isAmsterdam: Boolean(Object(block).blockAccessListHash) } // EIP-7928 came with it.
   const time = new Date(1000 * Number(timestamp)).toISOString().replace('.000', '')
   const asOf = { [side]: Number(number), [`${side}_hash`]: hash, [`${side}_time`]: time, time }
   const reading = { reads: new Map(), company, route: route.name, unlessAborted }
-  const head = { hash, parentHash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, ...reading }
+  const head = { hash, parentHash, number, timestamp, ...prices, label: `${name} block ${number}`, asOf, ...reading }
   const age = Math.round(Date.now() / 1000 - Number(timestamp))
   if (age > trestle.maxHeadAge) return { ...head, behind: `the node's newest block of ${name} is ${age} seconds old` }
   return number < least ? { ...head, behind: `the node has not reached ${name} block ${least}` } : head

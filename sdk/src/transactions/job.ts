@@ -21,7 +21,7 @@ export type Job = Abortable &
   }
 
 /** The call that has the effect, or an approval that must come before it. `spareGas` is added to its estimate. */
-export type Step = { to: Address; data: Hex; value: bigint; spareGas: bigint; isApproval?: boolean }
+export type Step = { to: Address; data: Hex; value: bigint; spareGas: bigint; isApproval?: boolean; isBatch?: boolean }
 
 /** What has been sent for one job. */
 export type Attempts = {

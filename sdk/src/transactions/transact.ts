@@ -8,18 +8,15 @@ import { type Head, readHead, refuseWith } from '../reading/head.ts'
 import { accountOf, type Signer } from './account.ts'
 import type { Attempts, Job, Step } from './job.ts'
 import { KeyNonces } from './key.ts'
+import { parts } from './parts.ts'
 import { lacksCoin, revertReason } from './reverts.ts'
+import { gasOf, inBlock, maxTxGas } from './tariff.ts'
 import { WalletNonces } from './wallet.ts'
 
-/** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */
-const spareGas = 60_000n
 /** After a check that took this many milliseconds, the state of its block may soon be pruned. */
 const staleAfter = 15_000
 /** A ledger may make no empty blocks, so its newest is looked at again after this many milliseconds. */
 const idleAfter = 30_000
-
-/** The most gas that a transaction may have (EIP-7825). */
-const maxGas = 2n ** 24n
 
 export const contested = 'a payment, a cancellation or an expiry has used the reference, and is not final yet.'
 
@@ -92,13 +89,17 @@ async function gasFor(ledger: Ledger, account: Address, step: Step, head: Head):
   const { to, data, value } = step
   try {
     const gas = await estimateGas(ledger.node, { account, to, data, value, blockNumber: head.number, prepare: false })
-    const wanted = gas + spareGas + gas / 8n + step.spareGas
-    return wanted <= maxGas || gas > maxGas ? wanted : maxGas
+    // The margin takes no call over a limit that its estimate is within.
+    let wanted = gas + gas / 8n + gasOf(head, parts.spare) + step.spareGas
+    for (const limit of [maxTxGas, inBlock(head), head.gasLimit]) if (gas <= limit && limit < wanted) wanted = limit
+    return wanted
   } catch (cause) {
     const reason = revertReason(cause)
-    if (reason)
+    // A contract passes on the failure of another that ran out of gas as a revert without any reason.
+    const mayHaveRunOut = step.isBatch && (reason ? reason === '0x' : /execution reverted/i.test(describe(cause)))
+    if (reason && !mayHaveRunOut)
       refuseWith(head, new RefusedError(`${ledger.name} would reject it with ${reason}.`, { code: 'would_revert', cause }))
-    if (/gas required exceeds|out of gas/i.test(describe(cause))) {
+    if (mayHaveRunOut || /gas required exceeds|out of gas/i.test(describe(cause))) {
       const advice = 'Send fewer orders at once, sort them by amount, or give them consecutive numbers in a series for each lane.'
       refuseWith(
         head,
