@@ -11,7 +11,16 @@ From outside, a throttle looks like a producer whose least tip is above what the
 | Bump ever more slowly, so that the price grows with the wait | Not built. By calculation it reaches 1,200 times the going tip after an hour's throttle |
 | **Stop at 16 times the going tip, plus the base fee** | Chosen. One pure function serves the coordinator and `Ensure`, and the SDK has its twin |
 
-Sixteen is seven bumps. The base fee is added because where it dwarfs the tip, 16 tips may still be too little for a builder to notice. A refusal as "underpriced", a median above ours and a full block are evidence, and still raise the fee without that bound.
+Sixteen is seven bumps. The base fee is added because where it dwarfs the tip, 16 tips may still be too little for a builder to notice. A refusal as "underpriced" and a full block are evidence, and still raise the fee without that bound.
+
+**Two ways past it.** A median above ours first counted as evidence too, but one transaction is the median of a nearly empty block ([known-106](bugs/known-106.md)). And a caller that plans anew at every block
+replaced its transaction all the same, for an eighth more each time ([dash-4](bugs/dash-4.md)). `txmgr/limits.go` now bounds both, whoever calls.
+
+| Option | Verdict |
+| --- | --- |
+| Clamp every offer whenever the head has room | Not built. A replacement must outbid the last offer, so a batch from a crowded block could never be replaced. Blocks that are full every other time would also lose their premium in between |
+| Have each caller stop replacing | Not built. Two of three callers had missed it |
+| **Bound the median that is matched, and let a transaction that was left out give way only to one with a quarter less gas** | Chosen. A coordinator can still shrink its batch, in a bounded number of steps. A higher base fee, a fork or a node's refusal of the old transaction frees the nonce |
 
 **The fall.** Halving the premium at every success would lose a block in every two or three to a producer whose least tip is hidden. Eight falls of a sixteenth undo more than one bump, so such a producer shows itself before the halving starts.
 A premium of 437 times now ends after 17 successes, where it took 95.

@@ -19,7 +19,7 @@ the run ended, and the leader logged "replacement transaction underpriced".
 **Fix.** A nonce's record says under which rules its transaction got its gas. At a head with other rules, the transaction is estimated and signed anew, whatever a node says of it.
 When a sequence has to replace another program's stuck transaction, it replaces the whole row ahead of its own. The stand-in and the tests' pool now answer as geth does.
 
-**The other senders.** The Go client, the commands and the gateway's sponsor use the same code. The coordinator and the filler plan a transaction anew, with a new estimate, once it has waited a few
-blocks, and outbid their own orphans. The SDK estimates again at each replacement, which takes three blocks for each of a key's pending transactions.
+**The other senders.** The Go client, the commands and the gateway's sponsor use the same code. The filler plans a transaction anew, with a new estimate, once it has waited a few
+blocks, and outbids its own orphans. The coordinator's bumps kept a batch's gas, so it now plans all pending batches anew at the fork. The SDK estimates again at each replacement, which takes three blocks for each of a key's pending transactions.
 
 **Cost.** Every transaction that is pending at the fork is replaced once, for an eighth more fee. A leader that starts behind such a row waits six blocks, and pays for one empty call for each.

@@ -10,6 +10,6 @@ Test: go test ./internal/chain/txmgr ./internal/chain/ethrpc -count 1 -run 'Test
 **Fix.** While the head is one node's, and the others are down or over a block behind (`Quorum.IsAlone`), no tip exceeds a sixteenth of `max_fee_gwei`. That is the share that [coordinator-77](coordinator-77.md) gave a minority.
 The bound is on the signed tip, and not on each of those five answers. The max fee stays free, since only the true base fee is paid, so a high one stops nothing. A pause is exempt.
 
-**Not covered.** A list of one node is trusted. So is the one node that gives prices while the others give their heads and refuse `eth_feeHistory` or `eth_maxPriorityFeePerGas`, which `trestle doctor` reports. docs/limits.md has both.
+**Not covered.** A list of one node is trusted. So was the one node that gives prices while the others give only their heads, until [known-115](known-115.md).
 
 **Cost.** With one node left, a true crowd above 31 gwei keeps transactions waiting, by default.

@@ -61,9 +61,11 @@ func (q *Quorum) Overtaken() (Header, Mempool) {
 	return Header{}, nil
 }
 
-// IsAlone reports whether the last head was one node's, while the others were down or over a block behind it. That node then has
-// the only say on prices. It is false for a list of one, whose node is trusted.
-func (q *Quorum) IsAlone() bool { return q.trust.isAlone.Load() }
+// IsAlone reports whether one node has the only say on prices: the others were down or over a block behind at the last head, or gave
+// no answer when last asked for the going tip or for a block's tips. It is false for a list of one, whose node is trusted.
+func (q *Quorum) IsAlone() bool {
+	return q.trust.isAlone.Load() || q.trust.suggestsAlone.Load() || q.trust.givesTipsAlone.Load()
+}
 
 // Rotate is for a caller that has found an answer to be false. Another node is then believed where there is no majority.
 func (q *Quorum) Rotate() {
@@ -92,7 +94,8 @@ type trust struct {
 	isLoneTaken bool
 	// overtaken is the newest block of most nodes, if the last head was a later one.
 	overtaken atomic.Pointer[Header]
-	isAlone   atomic.Bool
+	// These are the three ways in which IsAlone.
+	isAlone, suggestsAlone, givesTipsAlone atomic.Bool
 }
 
 func (t *trust) demote(member int) {

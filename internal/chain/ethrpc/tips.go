@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -58,7 +59,18 @@ func (q *Quorum) everyone() *Quorum {
 
 // SuggestTip returns the median of the nodes' suggestions. Of two it is the lower, which can be bumped, where the higher is paid.
 func (q *Quorum) SuggestTip(ctx context.Context) (*big.Int, error) {
-	return middle(ctx, q.everyone(), lower, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
+	var answers atomic.Int32
+	tip, err := middle(ctx, q.everyone(), lower, func(ctx context.Context, node *seat) (*big.Int, error) {
+		tip, err := node.SuggestTip(ctx)
+		if err == nil {
+			answers.Add(1)
+		}
+		return tip, err
+	})
+	if err == nil {
+		q.trust.suggestsAlone.Store(len(q.seats) > 1 && answers.Load() == 1)
+	}
+	return tip, err
 }
 
 // Tips implements Client. It gives up soon, since a caller can do without it. The answer is the nodes' median once most agree
@@ -96,6 +108,7 @@ func (q *Quorum) Tips(ctx context.Context, block uint64) (Tips, error) {
 	if len(answers) == 0 || !q.isBestEffort && !q.isMost(len(serving)) {
 		return Tips{}, undecided(q, replies)
 	}
+	q.trust.givesTipsAlone.Store(len(serving) == 1)
 	tips := Tips{IsUnconfirmed: len(answers) < len(q.seats) && !q.isMost(len(commonest(answers, ballot))), Vouched: q.vouched(replies)}
 	for i := range tips.Deciles {
 		var said []*big.Int

@@ -1,14 +1,18 @@
 package txmgr_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/internal/plumbing/must"
 )
@@ -83,4 +87,73 @@ func TestAPremiumEndsSoonAfterItsCause(t *testing.T) {
 			t.Errorf("it still offers %s times the market rate", new(big.Int).Div(cost, market))
 		}
 	})
+}
+
+// A filler and the carrier of onward transfers plan anew whenever blocks pass a transaction over.
+func TestASenderThatKeepsReplacingDoesNotOutbidItself(t *testing.T) {
+	onPool(t, func(t *testing.T, p *pool) {
+		p.leastTip, p.maxGas = 1_000*gwei, 1_000_000
+		sender := txmgr.New(p, 1, testKey, 500)
+		replace := func(gas uint64) error {
+			p.mine(1)
+			must.Get(sender.Observe(t.Context(), must.Get(p.Head(t.Context()))))
+			if !sender.StopOverbidding(0) {
+				sender.BumpFee()
+			}
+			_, err := sender.Replace(t.Context(), 0, common.Address{1}, fmt.Append(nil, len(p.chain)), gas)
+			return err
+		}
+		for range 60 {
+			_ = replace(100_000)
+		}
+		if err, tip := replace(100_000), highestTip(p.offers()); !errors.Is(err, txmgr.ErrLeftOut) || tip > 26*gwei {
+			t.Errorf("it tips %d wei: %v", tip, err)
+		}
+		if price := sender.Price(0, 100_000).Int64(); price <= highestTip(p.offers())+gwei {
+			t.Errorf("it expects a replacement to cost %d wei", price)
+		}
+		must.NoError(t, replace(50_000))
+		p.locked(func() { p.leastGas = 60_000 })
+		must.NoError(t, replace(100_000))
+	})
+}
+
+// saysTip is a node that answers for its head, and gives a going tip or refuses to.
+type saysTip struct {
+	*pool
+	tip int64
+}
+
+func (n saysTip) SuggestTip(context.Context) (*big.Int, error) {
+	if n.tip == 0 {
+		return nil, refusal("the method eth_maxPriorityFeePerGas does not exist")
+	}
+	return big.NewInt(n.tip), nil
+}
+
+func (n saysTip) Tips(context.Context, uint64) (ethrpc.Tips, error) {
+	if n.tip != 400*gwei {
+		return ethrpc.Tips{}, refusal("the method eth_feeHistory does not exist")
+	}
+	return ethrpc.EvenTips(big.NewInt(n.tip)), nil
+}
+
+func TestANodeThatAloneGivesPricesGetsASixteenthOfTheMaxFee(t *testing.T) {
+	for name, others := range map[string]int64{"the going tip": 0, "the median": gwei} {
+		t.Run(name, func(t *testing.T) {
+			onPool(t, func(t *testing.T, p *pool) {
+				p.gasUsed, p.maxGas = 900_000, 1_000_000
+				p.mine(1)
+				nodes := ethrpc.NewQuorum(saysTip{p, 400 * gwei}, saysTip{p, others}, saysTip{p, others}).Eager()
+				sender := txmgr.New(nodes, 1, testKey, 500)
+				must.Get(sender.Observe(t.Context(), must.Get(nodes.Head(t.Context()))))
+				sender.RaiseToMedian(must.Get(nodes.Tips(t.Context(), 1)).Vouched)
+				must.Get(sender.Send(t.Context(), common.Address{1}, nil, 21_000))
+				if tip := highestTip(p.offers()); tip > 500*gwei/16 {
+					t.Errorf("it tips %d wei", tip)
+				}
+				time.Sleep(time.Minute) // The other nodes' requests end.
+			})
+		})
+	}
 }

@@ -35,7 +35,7 @@ type draft struct {
 
 // draft estimates a call at head. A revert there cannot mean that the job is done, since that head lacks its effect.
 func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (draft, error) {
-	d, from := draft{Call: call, head: head, maxTip: mostTip(a.ledger, a.maxFee)}, a.key.Address()
+	d, from := draft{Call: call, head: head}, a.key.Address()
 	d.Value = cmp.Or(d.Value, new(big.Int))
 	var failure error
 	err := a.ledger.Parallel(ctx,
@@ -55,7 +55,7 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 			}
 			return nil
 		})
-	switch {
+	switch d.maxTip = mostTip(a.ledger, a.maxFee); {
 	case err != nil:
 		return d, err
 	case d.balance.Cmp(d.Value) <= 0:

@@ -49,12 +49,13 @@ type Sender struct {
 	next     uint64
 	// unknownEnd follows the last nonce that SkipUnknown has left to another transaction.
 	unknownEnd uint64
-	tip        *big.Int
-	tipTime    uint64
-	premium    int64
-	falls      int      // since the premium last rose
-	paidTip    *big.Int // the highest of our transactions that were included since the head before
-	paidGas    uint64   // and the sum of their gas limits
+	// suggested is the nodes' going tip, and tip is that or the median of a block that outbid us.
+	suggested, tip *big.Int
+	tipTime        uint64
+	premium        int64
+	falls          int      // since the premium last rose
+	paidTip        *big.Int // the highest of our transactions that were included since the head before
+	paidGas        uint64   // and the sum of their gas limits
 	// realTips are what each of them paid, which is less than it offered if its max fee left no room for that.
 	realTips []*big.Int
 
@@ -67,6 +68,8 @@ type Sender struct {
 	offers map[uint64]*types.Transaction
 	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
 	floors map[uint64]*types.Transaction
+	// leftOut is the last of the offers that blocks with room have left out at many times the going tip.
+	leftOut *types.Transaction
 	// calls holds the fees of each nonce whose last transaction had data, and keeps them for a while after its inclusion.
 	calls map[uint64]bid
 	// stranded holds those that a node accepted behind a failure in their group, of which the caller has not been told.
@@ -118,7 +121,6 @@ func (s *Sender) Observe(ctx context.Context, head ethrpc.Header) (included uint
 func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func() (included uint64)) {
 	var included uint64
 	var suggested *big.Int
-	maxTip := mostTip(s.ledger, s.maxFee)
 	tasks = append(tasks, func(ctx context.Context) (err error) {
 		if included, err = s.ledger.Nonce(ctx, s.key.Address(), head.Hash); err != nil {
 			return fmt.Errorf("read the nonce of %s: %w", s.key.Address(), err)
@@ -138,7 +140,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		tasks = append(tasks, func(ctx context.Context) error {
 			tip, err := s.ledger.SuggestTip(ctx)
 			if err == nil {
-				suggested = bigMin(goingTip(tip), maxTip)
+				suggested = bigMin(goingTip(tip), mostTip(s.ledger, s.maxFee))
 			} else if !hasTip {
 				return fmt.Errorf("ask for the going tip: %w", err)
 			}
@@ -147,7 +149,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 	}
 	return tasks, func() uint64 {
 		if needsTip {
-			s.tip, s.tipTime = cmp.Or(suggested, s.tip), head.Time
+			s.suggested, s.tip, s.tipTime = cmp.Or(suggested, s.suggested), cmp.Or(suggested, s.tip), head.Time
 		}
 		if included < s.included || included > s.next {
 			s.next = included
@@ -155,7 +157,10 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		if head.Hash != s.head.Hash {
 			s.guess = s.guess.atNextHead()
 		}
-		s.head, s.included, s.maxTip = head, included, maxTip
+		if head.IsAmsterdam != s.head.IsAmsterdam {
+			clear(s.offers) // They have the gas of other rules, so none is worth sending again. Their floors stay.
+		}
+		s.head, s.included, s.maxTip = head, included, mostTip(s.ledger, s.maxFee)
 		s.noteBalance(balance)
 		s.paidTip, s.paidGas, s.realTips, s.isDisowned = common.Big0, 0, nil, false
 		for nonce, tx := range s.offers {
@@ -193,6 +198,13 @@ func (s *Sender) Replace(ctx context.Context, nonce uint64, to common.Address, d
 func (s *Sender) Cost(gas uint64) *big.Int {
 	_, feeCap := s.fees()
 	return new(big.Int).Mul(feeCap, new(big.Int).SetUint64(gas))
+}
+
+// Price returns the most that each unit of gas would cost in the next block, for a transaction with that nonce and gas. That includes
+// what it takes to replace a pending one.
+func (s *Sender) Price(nonce, gas uint64) *big.Int {
+	tip, feeCap := s.feesFor(nonce, gas)
+	return bigMin(feeCap, new(big.Int).Add(tip, outbid(s.head.BaseFee)))
 }
 
 // MaxGas is the most gas that the next transaction should have. With more, the node's fee cap would force its fees down,
@@ -270,6 +282,9 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 	if !s.CanPayBaseFee() {
 		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
 	}
+	if s.keepLeftOut(ctx, nonce, gas) {
+		return Sent{}, ErrLeftOut
+	}
 	fees := func() (tip, feeCap *big.Int) {
 		if s.isStranded(nonce, to, data, gas) {
 			return s.stranded[nonce].GasTipCap(), s.stranded[nonce].GasFeeCap()
@@ -340,16 +355,6 @@ func (s *Sender) BumpFee() {
 	s.falls = 0
 }
 
-// StopOverbidding follows a head that left out the pending transaction with that nonce. It reports whether its price was not the
-// cause, and then takes later transactions back to the market rate.
-func (s *Sender) StopOverbidding(nonce uint64) bool {
-	is := s.offers[nonce] != nil && isOverbid(s.offers[nonce], s.tip, s.head)
-	if is {
-		s.premium = par
-	}
-	return is
-}
-
 // BreakTie raises the fees by the least step.
 func (s *Sender) BreakTie() { s.premium++ }
 
@@ -359,6 +364,7 @@ func (s *Sender) RaiseToMedian(paid *big.Int) bool {
 	if paid == nil {
 		return false
 	}
+	paid, s.maxTip = s.worthMatching(paid), mostTip(s.ledger, s.maxFee) // The median may have been read since the head.
 	offered, _ := s.fees()
 	if s.leastTip != nil && s.included < s.next {
 		offered = bigMin(offered, s.Tip(s.included)) // It may have been sent before the blocks were full.
@@ -416,7 +422,10 @@ func (s *Sender) IsCappedAt(tip *big.Int, gas uint64) bool {
 //
 // While that gets transactions in, the node's fee cap is not tried again. The one that tried it would go below the crowd, and hold up the rest.
 func (s *Sender) StayAbove(tip *big.Int) {
-	if s.leastTip = tip; tip != nil && tip.Sign() > 0 && s.paidGas > 0 {
+	if s.leastTip = tip; tip == nil || tip.Sign() == 0 {
+		return
+	}
+	if s.leastTip = s.worthMatching(tip); s.paidGas > 0 {
 		s.submitter.learnedAt = s.head.Time
 	}
 }

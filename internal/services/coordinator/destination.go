@@ -140,7 +140,8 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 		// Another branch can have the same nonce and cursors, and a token that is paused.
 		r.simulateNext, r.failedAt = true, head.Hash
 	}
-	if head.IsAmsterdam != r.head.IsAmsterdam && r.head.Number > 0 {
+	isFork := head.IsAmsterdam != r.head.IsAmsterdam && r.head.Number > 0
+	if isFork {
 		r.gas.forkedAt = head.Number
 		r.appraiseAnew()
 	}
@@ -187,6 +188,10 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.judgeHolder()
 	r.reconcile(included, areSignaturesVoid, now)
+	if isFork && len(r.pending) > 0 { // No block may be able to hold them, and a bump would keep their gas.
+		r.abandon()
+		r.simulateNext, r.hasOrphans = true, true
+	}
 }
 
 // isRunning reports whether the inbox takes deliveries.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -42,6 +43,46 @@ func TestReleasesOutbidTheCrowdThatAReorgBringsBack(t *testing.T) {
 	w.mineSigned(1, small)
 	if w.expect("1: [1 0 0]"); w.lastTip().Cmp(usual) != 0 {
 		t.Errorf("once blocks have had room, the tip is %s wei", w.lastTip())
+	}
+}
+
+// nearlyEmpty is a ledger whose blocks have one transfer each. They have Amsterdam's rules from some block on.
+type nearlyEmpty struct {
+	ethrpc.Client
+	forkAt uint64
+}
+
+func (n nearlyEmpty) Head(ctx context.Context) (ethrpc.Header, error) {
+	head, err := n.Client.Head(ctx)
+	head.Gas, head.MaxGas, head.IsAmsterdam = 21_000, 60_000_000, head.Number >= n.forkAt
+	return head, err
+}
+
+// A bump would keep its gas, which may be less than its data now costs.
+func TestABatchThatIsPendingAtAForkIsPlannedAnewAtOnce(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Destination = nearlyEmpty{o.Destination, w.destination.Mine().Number + 1} })
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	w.destination.Mine()
+	w.expect("0: [1 0 0]")
+}
+
+// One costly transaction is the median of a block that is nearly empty.
+func TestOneHighTipAfterAReorgDoesNotSetThePriceOfReleases(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Destination = nearlyEmpty{o.Destination, math.MaxUint64} })
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	usual := w.lastTip().Int64()
+
+	w.destination.MarketTip = 300 * usual
+	w.destination.Rewind(1)
+	for range aftermath {
+		w.destination.Mine()
+		if _ = w.step(); w.lastTip().Int64() > 32*usual {
+			t.Fatalf("the tip has gone from %d to %s wei", usual, w.lastTip())
+		}
 	}
 }
 

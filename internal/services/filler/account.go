@@ -102,14 +102,8 @@ func (a *account) pending() (lots map[common.Hash]bool, cost protocol.Amount) {
 	return lots, cost
 }
 
-// gasPrice is what a unit of gas should cost in the next block. The sender offers the base fee twice.
-func (a *account) gasPrice(head ethrpc.Header) *big.Int {
-	offered := a.sender.Cost(1)
-	if price := new(big.Int).Sub(offered, head.BaseFee); price.Cmp(head.BaseFee) > 0 {
-		return price
-	}
-	return head.BaseFee
-}
+// gasPrice is the most that a unit of gas would cost in the next transaction, if that has so much.
+func (a *account) gasPrice(gas uint64) *big.Int { return a.sender.Price(a.next, gas) }
 
 // send submits a call with the next nonce, which pays those lots.
 func (a *account) send(ctx context.Context, to common.Address, data []byte, gas uint64, lots []*lot) error {

@@ -68,7 +68,7 @@ func (f *Filler) facts(now time.Time) facts {
 		height: f.home.head.Number, time: max(f.dest.head.Time, uint64(now.Unix())) + sendSeconds,
 		atRisk: f.exposure(), tokens: tokens - min(tokens, spent),
 		room: f.account.room(), maxGas: min(f.Config.MaxTxGas, f.account.sender.MaxGas(), tariff.InBlock(f.dest.head)),
-		gasPrice: f.account.gasPrice(f.dest.head), gas: usualGas(tariff.At(f.dest.head)),
+		gasPrice: f.account.gasPrice(0), gas: usualGas(tariff.At(f.dest.head)),
 	}
 }
 
@@ -202,14 +202,17 @@ type call struct {
 	*batch
 	data     []byte
 	estimate uint64
+	// surcharge is what the ledger takes besides the gas, in wei.
+	surcharge *big.Int
 }
 
-// fillFrom plans, has the nodes estimate the plan's gas, and sends the part that holds. It plans the rest again at the gas that they found.
+// fillFrom plans, has the nodes estimate the plan's gas, and sends the part that holds. It plans the rest again at the costs that they found.
 func (f *Filler) fillFrom(ctx context.Context, lots []*lot, facts facts) error {
 	lots, err := f.lookUp(ctx, lots)
 	if err != nil {
 		return err
 	}
+	surchargePerGas := new(big.Int)
 	for range maxPlans {
 		batches, why := f.Config.plan(lots, facts)
 		for l, reason := range why {
@@ -224,13 +227,17 @@ func (f *Filler) fillFrom(ctx context.Context, lots []*lot, facts facts) error {
 		gas := facts.gas
 		lots = nil
 		for _, c := range calls {
-			if c.estimate > facts.maxGas || c.surplus < f.Config.inDollars(c.estimate, facts.gasPrice) {
+			limit := min(withMargin(c.estimate), facts.maxGas)
+			if c.estimate > facts.maxGas || c.surplus < f.Config.inDollars(c.estimate, f.account.gasPrice(limit))+f.Config.inDollars(1, c.surcharge) {
+				if share := new(big.Int).Div(c.surcharge, new(big.Int).SetUint64(max(c.estimate, 1))); share.Cmp(surchargePerGas) > 0 {
+					surchargePerGas = share
+				}
 				if lots = append(lots, c.lots...); facts.gas.times(c.estimate, c.gas).payment > gas.payment {
 					gas = facts.gas.times(c.estimate, c.gas)
 				}
 				continue
 			}
-			if err := f.account.send(ctx, f.dest.status.Contracts.Endpoint, c.data, min(withMargin(c.estimate), facts.maxGas), c.lots); err != nil {
+			if err := f.account.send(ctx, f.dest.status.Contracts.Endpoint, c.data, limit, c.lots); err != nil {
 				return err
 			}
 			f.Log.Debug("sent a fill", "nonce", f.account.next-1, "lane", c.lots[0].lane, "lots", len(c.lots), "gas", c.estimate)
@@ -239,7 +246,7 @@ func (f *Filler) fillFrom(ctx context.Context, lots []*lot, facts facts) error {
 			break
 		}
 		facts = f.facts(f.steppedAt)
-		facts.gas = gas
+		facts.gas, facts.gasPrice = gas, new(big.Int).Add(facts.gasPrice, surchargePerGas)
 	}
 	return nil
 }
@@ -257,5 +264,9 @@ func (f *Filler) prepare(ctx context.Context, b *batch, maxGas uint64) (call, er
 	if ethrpc.IsOutOfGas(err) {
 		gas, err = max(2*b.gas, maxGas+1), nil
 	}
-	return call{b, data, gas}, err
+	if err != nil {
+		return call{}, err
+	}
+	surcharge, err := tariff.Surcharge(ctx, f.Destination, f.dest.head, data, gas)
+	return call{b, data, gas, surcharge}, err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -98,6 +99,21 @@ func TestAFeeMustCoverItsGas(t *testing.T) {
 	}
 	if w.calm(); h.process.Report().Passed["fee"] != 2 {
 		t.Errorf("it reports %+v", h.process.Report())
+	}
+}
+
+func TestAFeeMustCoverTheLedgersChargeForData(t *testing.T) {
+	w, _ := stage(t, func(c *filler.RouteConfig) { c.CoinPrice = 5_000 * dollar })
+	// An OP Stack chain's oracle asks 50,000 gwei for the data, and as much for the operator. That is 0.50 dollars.
+	w.dest.queued = append(w.dest.queued, evmtest.Tx{Effect: func(s *state.StateDB) {
+		s.SetCode(common.HexToAddress("0x420000000000000000000000000000000000000F"), common.FromHex("652d79883d20005f5260205ff3"), 0)
+	}})
+	for feeBps, want := range map[uint16]bool{5: false, 7: true} {
+		w.calm()
+		order := w.usualOrder(senders[0], 1_000*dollar)
+		if order.offer.FeeBps = feeBps; w.isFilled(order) != want {
+			t.Errorf("a deposit with a fee of %d should be filled: %t", feeBps, want)
+		}
 	}
 }
 
