@@ -37,9 +37,6 @@ import (
 //
 //	// IsSignedByKey reports whether the key of From made the Signature. That is never so if From is a contract.
 //	func (a Authorization) IsSignedByKey(d protocol.Deployment) bool
-//
-//	// SponsoredGas is the gas to budget for an order in a batch.
-//	func (a Authorization) SponsoredGas(isSignedByKey bool) uint64
 type Authorization = sending.Authorization
 
 // Balance is what one address holds on both ledgers.

@@ -14,11 +14,13 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -26,16 +28,17 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// The sender is a contract that accepts any signature while gas is free, as it is in an estimate, and none in a block.
-// A sponsor stops after three reverts, and may have sent a little more if its node was slow to answer.
-func TestASenderCannotDrainItsSponsor(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+// deployBait makes a contract with a dollar on Brindle. It accepts any signature while gas is free, as it is in an estimate, and none in a block.
+func (w *world) deployBait() common.Address {
 	code := program.New().Op(vm.GASPRICE, vm.ISZERO).Push(0x1626ba7e).Op(vm.MUL).Push(224).Op(vm.SHL).Push(0).Op(vm.MSTORE).Return(0, 32)
 	node, chainID := w.node(protocol.Brindle), new(big.Int).SetUint64(deployed.Brindle.ChainID)
 	creation := program.New().ReturnViaCodeCopy(code.Bytes()).Bytes()
@@ -43,6 +46,42 @@ func TestASenderCannotDrainItsSponsor(t *testing.T) {
 	w.must(err)
 	must.Get(bind.WaitDeployed(w.ctx, node, tx.Hash()))
 	w.pay(w.alice, client.Deposit(sender, dollar, "funds"), transfer.Minted)
+	return sender
+}
+
+func TestAnOrderThatKeepsFailingGetsNoMoreGasThanItsKeyMaySponsor(t *testing.T) {
+	s := networktest.Quick()
+	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite, Accounts: 1}
+	w := start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	as := func(secret string) *payments.Client {
+		gateway := must.Get(payments.Open(payments.Config{URLs: w.net.GatewayURLs(), APIKey: secret}))
+		t.Cleanup(gateway.Close)
+		return gateway
+	}
+	owner, twoSends := as(w.net.OwnerKey()), payments.Limits{DailySponsoredGas: new(uint64(1_000_000))}
+	must.Get(owner.CreateAccount(w.ctx, payments.AccountRequest{Name: "acme"}))
+	partner := as(must.Get(owner.IssueKey(w.ctx, "acme", payments.KeyRequest{Name: "app", Scopes: []string{"sponsor", "read"}, Limits: twoSends})).Secret)
+	bait := client.Authorization{
+		Order: client.Burn(w.alice.Address(), dollar, "bait"), From: w.deployBait(), Bridge: deployed.Brindle.Bridge,
+		ValidBefore: uint64(time.Now().Add(time.Hour).Unix()), Signature: []byte{1},
+	}
+	got := must.Get(partner.Create(w.ctx, "bait", payments.Request{Order: &bait, ContractAccount: true}))
+	networktest.Eventually(t, func() error {
+		if got = must.Get(partner.Get(w.ctx, got.ID)); got.Reason.Code != "passed_over" {
+			return fmt.Errorf("it is %s: %+v", got.Status, got.Reason)
+		}
+		return nil
+	})
+	failures := must.Get(w.node(protocol.Brindle).FilterLogs(w.ctx, ethereum.FilterQuery{Addresses: []common.Address{deployed.Brindle.Sponsor}}))
+	if len(failures) != 2 || !strings.Contains(got.Reason.Message, "may sponsor 1000000") {
+		t.Errorf("it was sent %d times, and says %q", len(failures), got.Reason.Message)
+	}
+}
+
+// A sponsor stops after three reverts, and may have sent a little more if its node was slow to answer.
+func TestASenderCannotDrainItsSponsor(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	sender, node := w.deployBait(), w.node(protocol.Brindle)
 
 	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse("http://" + w.net.Validators(protocol.Brindle)[0].Address(network.PublicPort))))
 	// through answers every request for a receipt in one way, and refuses the first few transactions.

@@ -171,6 +171,9 @@ func (l *Ledger) LookCurrent(ctx context.Context) (*View, error) {
 	return at, nil
 }
 
+// LastHead returns the block that LookCurrent last found, or the zero Header. It asks no node.
+func (l *Ledger) LastHead() ethrpc.Header { return cmp.Or(l.current.Load(), new(View)).Head }
+
 // LastLink reads the end of a sender's chain once.
 func (v *View) LastLink(ctx context.Context, sender common.Address) (ChainEnd, error) {
 	return v.links.Get(ctx, sender, func() (ChainEnd, error) {

@@ -28,6 +28,9 @@ type Reports struct {
 	// Delivered, unless it is nil, returns those of some unpaid orders that were carried out before a reorg dropped them. They are let go.
 	// It is asked after a repair of the bridge, and before any order is reported as Unpaid.
 	Delivered func(ctx context.Context, ids []int64) ([]int64, error)
+	// Again, unless it is nil, is asked before some orders go in one more transaction, after the last has left them unpaid. Those for
+	// which it returns an error are passed over.
+	Again func(ctx context.Context, ids []int64) (refusals map[int64]error, _ error)
 	// Done is called once final blocks show that all the others are paid as signed.
 	Done func()
 }
@@ -122,7 +125,7 @@ func (c *carriage) run(ctx context.Context) {
 				if err := c.awaitTurn(ctx, at, all.open()); err != nil {
 					return step{}, err
 				}
-				next, err := all.next(ctx, at)
+				next, err := c.nextAllowed(ctx, at, all)
 				c.isSending, c.signed = err == nil, fittingBlock(at, all.open())
 				return next, err
 			},

@@ -100,6 +100,7 @@ type submitted struct {
 	obstacle   Obstacle // the kind of the refusal, if it is of one
 	sends      int      // how many nonces have carried it
 	nonce      uint64   // the last of them
+	isSpent    bool     // A transaction has had it since its carriage last asked Again.
 }
 
 // submission is the orders of one transaction of SubmitBatch. They have one carrier.
@@ -185,7 +186,7 @@ func (s *submission) next(ctx context.Context, at *reading.View) (step, error) {
 	}
 	carrying.signed = func(nonce uint64) {
 		for _, o := range open {
-			if o.sends == 0 || o.nonce != nonce {
+			if o.isSpent = true; o.sends == 0 || o.nonce != nonce {
 				o.sends, o.nonce = o.sends+1, nonce
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/tariff"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
 )
@@ -41,10 +42,10 @@ func (a Authorization) FitsBatch() bool {
 	return len(a.Signature)+len(a.TokenSignature) <= maxSignatureBytes
 }
 
-// SponsoredGas is the gas to budget for an order in a batch.
-func (a Authorization) SponsoredGas(isSignedByKey bool) uint64 {
+// SponsoredWork is the most that an order takes in a batch.
+func SponsoredWork(d protocol.Deployment, a Authorization, isSignedByKey bool) tariff.Work {
 	if isSignedByKey && a.isCompactable() {
-		return a.compactWork(true).Osaka
+		return a.compactWork(d.Brindle.Token == d.Brindle.Custodian)
 	}
-	return sponsoredWork(0).Osaka
+	return sponsoredWork(0)
 }

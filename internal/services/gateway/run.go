@@ -41,6 +41,7 @@ type Replica struct {
 	config Config
 	// handler is nil until the database is open.
 	handler atomic.Pointer[http.Handler]
+	server  *intake.Server // It is set before any task starts.
 }
 
 // NewReplica starts nothing.
@@ -131,10 +132,11 @@ func (r *Replica) Work(ctx context.Context) error {
 		routes[i], own = w.prepare(r, name, stores[i])
 		tasks = append(tasks, own...)
 	}
-	r.handler.Store(new(intake.New(intake.Options{
+	r.server = intake.New(intake.Options{
 		DB: db, Network: r.Network, Routes: routes, APIKeys: r.config.APIKeys, Webhooks: r.config.shownWebhooks(), Public: r.config.PublicOrders,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate, Log: r.Log, Registry: r.Metrics,
-	}).Handler()))
+	})
+	r.handler.Store(new(r.server.Handler()))
 	together(ctx, tasks...)
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/sending"
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
@@ -70,6 +71,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 	_ = w.database.set(fmt.Errorf("it has yet to compare its database with a new block of %s", w.Deployment.Name(store.Witness)))
 	payer := treasury.New(treasury.Config{Client: w.Bridge, Key: w.Key, Store: db, Float: w.Float, Log: w.Log, Registry: w.Metrics})
 	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers, Deployment: w.Deployment}
+	var route *intake.Route
 	dispatcher := dispatch.New(dispatch.Options{
 		Store: db, Client: w.Bridge, Replica: replicaName, IsAlone: !database.IsPostgres(r.config.Location()),
 		Screen: r.Screen, Followed: books.Keep, Log: w.Log, Registry: w.Metrics,
@@ -77,7 +79,11 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 			room := new(sending.SharedRoom)
 			carriers, err := payer.Carriers(term, room)
 			for _, direction := range protocol.Directions {
-				carriers = append(carriers, sponsor.New(w.Bridge, db, w.SponsorKey, direction, room, w.Log))
+				carrier := sponsor.New(w.Bridge, db, w.SponsorKey, direction, room, w.Log)
+				carrier.CountAgain = func(ctx context.Context, orders []store.Payment) (map[int64]error, error) {
+					return r.server.CountAgain(ctx, route, orders)
+				}
+				carriers = append(carriers, carrier)
 			}
 			return carriers, err
 		},
@@ -88,9 +94,10 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 		db.SetLedgerTime(slices.MaxFunc([]time.Time{ashgrove, brindle}, time.Time.Compare))
 		db.ConfirmClock(ashgrove, brindle)
 	}
-	route := &intake.Route{
+	route = &intake.Route{
 		Route: w.Route, Store: db, Books: books, Treasury: own.address, Sponsor: w.SponsorKey.Address(), Float: w.Float, Fees: w.Fees,
 		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe,
+		LastHead: func(side protocol.Side) ethrpc.Header { return w.Bridge.Ledgers[side].LastHead() },
 	}
 	w.exportBacklog(route)
 	tasks := []task{

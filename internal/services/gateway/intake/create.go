@@ -174,7 +174,7 @@ func (s *Server) prepare(caller *Caller, keyed payments.Keyed, now time.Time) (p
 		AccountDaily: store.Spending{Amount: orZero(caller.accountLimits.DailyAmount), Gas: orZero(caller.accountLimits.DailySponsoredGas)},
 	}
 	if request.Order != nil {
-		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
+		submission.Gas = route.gasOf(request.Order, !request.ContractAccount)
 	}
 	if refused := cmp.Or(route.checkWitnessed(), checkUnjoined(key), s.admit(route, caller, request, now), s.checkRoom(route, caller.Account, queue, now)); refused != nil {
 		submission.Refusal = refused

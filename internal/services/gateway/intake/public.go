@@ -151,10 +151,7 @@ func (s *Server) preparePublic(order client.Authorization) (prepared, *refusal) 
 		}
 		return prepared{}, refused
 	}
-	// The store counts gas. Every order counts the same here, so that the limit also bounds the bridge's fees.
-	submission.Gas = order.SponsoredGas(false)
-	submission.Daily.Gas = submission.Gas * uint64(s.Public.DailyOrders)
-	submission.IsPublic = true
+	s.countAsPublic(submission.route, &submission.Submission)
 	submission.Refusal = nil // That of prepare is worded for the company.
 	if refused := s.admitPublic(submission.route, order, submission.Queue, time.Now()); refused != nil {
 		submission.Refusal = refused

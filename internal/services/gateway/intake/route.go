@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -33,6 +34,8 @@ type Route struct {
 	CheckUnpaid func(context.Context, payments.Payment) error
 	// Balances returns the treasury's at once, or nil.
 	Balances func() *payments.Balances
+	// LastHead returns a recent block of a ledger at once. If it is nil, the ledgers have Osaka's rules.
+	LastHead func(protocol.Side) ethrpc.Header
 
 	// backlog is nil until the first Refresh.
 	backlog atomic.Pointer[store.Backlog]

@@ -24,6 +24,9 @@ import (
 
 // Carrier is the dispatch.Carrier of one direction's orders.
 type Carrier struct {
+	// CountAgain, unless it is nil, counts one more transaction of some orders against the daily limits, as intake.Server does.
+	CountAgain func(context.Context, []store.Payment) (refusals map[int64]error, _ error)
+
 	client   *sending.Client
 	sponsor  *sending.Sponsor
 	store    *store.Store
@@ -94,8 +97,17 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		Delivered: func(ctx context.Context, seqs []int64) ([]int64, error) {
 			return c.doubtOrphans(ctx, number, after, seqs)
 		},
-		Done: func() { done(nil) },
+		Again: c.countAgain,
+		Done:  func() { done(nil) },
 	})
+}
+
+func (c *Carrier) countAgain(ctx context.Context, seqs []int64) (map[int64]error, error) {
+	orders, err := c.store.Payments(ctx, seqs)
+	if err != nil || c.CountAgain == nil {
+		return nil, err
+	}
+	return c.CountAgain(ctx, orders)
 }
 
 // doubtOrphans returns those of a batch's unpaid orders that may have been carried out all the same.

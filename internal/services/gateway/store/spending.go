@@ -122,6 +122,37 @@ func (t *session) spend(s Submission, day int64, all allowances) error {
 	return err
 }
 
+// SpendAgain counts some submissions whose payments have been accepted before. By Seq, it returns an error for each that would pass a limit.
+// It fails, and counts nothing, if another commit takes the room meanwhile.
+func (s *Store) SpendAgain(ctx context.Context, submissions []Submission) (refusals map[int64]error, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	err := s.transact(ctx, optimistic, func(t *session) error {
+		if err := loadStates(t); err != nil {
+			return err
+		}
+		day, all := t.today(), allowances{}
+		for _, one := range submissions {
+			all.ofKey(one)
+			all.of(one.Account, WholeAccount)
+		}
+		t.queueSpending(day, all)
+		if err := t.flush(); err != nil {
+			return err
+		}
+		refusals = map[int64]error{}
+		for _, one := range submissions {
+			if err := t.spend(one, day, all); err != nil {
+				refusals[one.Seq] = err
+			}
+		}
+		t.beginWriting()
+		t.saveSpending(day, all)
+		return t.commit(nil)
+	})
+	return refusals, err
+}
+
 func (a *allowance) spend(who string, more, limits Spending) error {
 	switch total, fits := a.add(more, limits); {
 	case fits:
