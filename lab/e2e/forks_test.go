@@ -151,7 +151,9 @@ func (w *world) requestEveryKind() {
 	defer gateway.Close()
 	to := named("gateway")
 	pay := func(round string, requests []payments.Request) {
-		keyed := times(len(requests), func(i int) payments.Keyed { return payments.Keyed{IdempotencyKey: fmt.Sprint(round, i), Request: requests[i]} })
+		keyed := times(len(requests), func(i int) payments.Keyed {
+			return payments.Keyed{IdempotencyKey: fmt.Sprint(round, i), Request: requests[i]}
+		})
 		for i, result := range must.Get(gateway.CreateMany(w.ctx, keyed)) {
 			if result.Error != nil {
 				w.t.Fatalf("%+v was refused: %v", requests[i], result.Error)
