@@ -22,6 +22,9 @@ const MaxLifetime = 26 * time.Hour
 // TagAllowance is what a Vault with a tag adds to the lifetime of every deposit.
 const TagAllowance = 2 * time.Hour
 
+// LateTag is how far a tag can be behind the head before finality counts as stalled.
+const LateTag = TagAllowance / 2
+
 var tagNames = []string{"none", "safe", "finalized"}
 
 // String returns the tag as JSON-RPC spells it.

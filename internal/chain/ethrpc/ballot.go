@@ -102,7 +102,7 @@ func undecided[T any](q *Quorum, replies []reply[T]) error {
 func bytesText(data []byte) string { return string(data) }
 
 func headerText(h Header) string {
-	return fmt.Sprint(h.Number, h.Hash, h.Parent, h.Time, h.BaseFee, h.Gas, h.MaxGas, h.IsAmsterdam)
+	return fmt.Sprint(h.Number, h.Hash, h.Parent, h.Time, h.BaseFee, h.Gas, h.MaxGas, h.IsAmsterdam, h.HasLogs)
 }
 
 func textOf[T any](value T) string {

@@ -83,6 +83,8 @@ type Header struct {
 	MaxGas  uint64 // the block's gas limit
 	// IsAmsterdam says that the block has that fork's prices of gas.
 	IsAmsterdam bool
+	// HasLogs says that its Bloom filter is not empty.
+	HasLogs bool
 }
 
 // IsFull reports whether the block may have had too little gas left for a large transaction.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -43,13 +44,15 @@ type wireHeader struct {
 	GasUsed  hexutil.Uint64  `json:"gasUsed"`
 	MaxGas   hexutil.Uint64  `json:"gasLimit"`
 	Accesses *common.Hash    `json:"blockAccessListHash,omitempty"` // EIP-7928, which came with Amsterdam
+	Bloom    string          `json:"logsBloom,omitempty"`
 }
 
 func (w wireHeader) decode() (Header, error) {
 	if w.Number == nil || w.Hash == (common.Hash{}) {
 		return Header{}, errors.New("the node sent a block without its number or hash")
 	}
-	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed), uint64(w.MaxGas), w.Accesses != nil}, nil
+	hasLogs := strings.TrimLeft(w.Bloom, "0x") != ""
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed), uint64(w.MaxGas), w.Accesses != nil, hasLogs}, nil
 }
 
 // HeaderByHash implements Client.

@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	lateAfter = index.LateAfter
-	// lateFinality is half of what a deposit's deadline allows for a finality tag.
-	lateFinality = protocol.TagAllowance / 2
+	lateAfter    = index.LateAfter
 	stalledAfter = 60 * time.Second
 
 	measureEvery = 250 * time.Millisecond
@@ -161,7 +159,7 @@ func (c conditions) worstProblem() (reason, explanation string) {
 		return "quorum", "Only " + signers
 	case c.unexplained > lateAfter:
 		return "delivery", fmt.Sprintf("A transfer became final %.0f s ago, and is not delivered as of the newest block of %s.", c.unexplained.Seconds(), destination)
-	case c.tagLag > lateFinality:
+	case c.tagLag > protocol.LateTag:
 		return "finality", fmt.Sprintf("%s has made no block of the last %.0f minutes final, and transfers wait for that.", source, c.tagLag.Minutes())
 	case c.capped:
 		return "cap", fmt.Sprintf("%s's caps are holding transfers, which go on as the caps refill.", destination)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum"
@@ -21,6 +22,7 @@ const (
 	window = 16
 	// A transaction is planned anew once it has waited both of these.
 	patienceBlocks, patienceSeconds = 2, 3
+	unknown                         = math.MaxUint64
 )
 
 // account owns the key's nonces on one destination.
@@ -30,8 +32,10 @@ type account struct {
 
 	// These nonces ascend: at the settled block, at the head, and after the transactions that are expected to run.
 	settled, included, next uint64
-	// fence follows every nonce that an earlier process may have signed a fill for. It is zero until the first head.
+	// fence follows every nonce that an earlier process may have signed a fill for. It is unknown until a block is newer than this process.
 	fence uint64
+	// began is when this process first asked for a head, in Unix seconds.
+	began uint64
 	// end follows every nonce that must be used, if only by a call that does nothing.
 	end   uint64
 	since ethrpc.Header // the head from which the oldest pending transaction has waited
@@ -48,13 +52,14 @@ type stake struct {
 }
 
 func newAccount(ledger ethrpc.Client, sender *txmgr.Sender) *account {
-	return &account{ledger: ledger, sender: sender, sent: map[uint64][]*lot{}, signed: map[common.Hash]stake{}}
+	return &account{ledger: ledger, sender: sender, fence: unknown, sent: map[uint64][]*lot{}, signed: map[common.Hash]stake{}}
 }
 
 // observe takes the nonce at a new head, and reports whether a reorg has undone some transactions.
 func (a *account) observe(head ethrpc.Header, included uint64) (isUndone bool) {
-	if a.fence == 0 {
-		a.included, a.fence, a.end = included, included+window, included+window
+	// SECURITY: an older head may be that of a node which lags, and lack nonces that the earlier process had seen settle.
+	if a.fence == unknown && head.Time > a.began {
+		a.fence, a.end = included+window, included+window
 	}
 	for nonce := a.included; nonce < min(included, a.next); nonce++ {
 		for _, l := range a.sent[nonce] {
@@ -86,7 +91,14 @@ func (a *account) settle(nonce uint64) {
 }
 
 // isIdle reports that every transaction is settled.
-func (a *account) isIdle() bool { return a.fence != 0 && a.settled >= a.end }
+func (a *account) isIdle() bool { return a.fence != unknown && a.settled >= a.end }
+
+// askForBlock sends one empty call while the fence is unknown, since some ledgers make no empty blocks.
+func (a *account) askForBlock() {
+	if a.fence == unknown {
+		a.end = a.included + 1
+	}
+}
 
 // room is how many fills it may send now.
 func (a *account) room() int { return int(a.settled + window - min(a.next, a.settled+window)) }

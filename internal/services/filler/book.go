@@ -32,19 +32,26 @@ type book struct {
 	// search has the blocks that may hold the newest bookmark, and is nil once that is known. unread has those that are still to be read.
 	search *span
 	unread bookmark
+	// unproven has the blocks whose logs the nodes have yet to show that they keep.
+	unproven span
 	// at is the last block up to which it was read in full, or zero.
 	at uint64
 
 	fills map[common.Hash]*filled
 	// closed has the fills that the Minter has taken, until the deliveries that did so have been read.
 	closed map[common.Hash]*filled
-	// unrepaid has what the Minter took fills for and did not mint to the filler, by the block that did so. A forged entry's also has its
+	// unrepaid has what the Minter took fills for and did not mint to the filler, by the block that did so and its sender. A forged entry's also has its
 	// fill's block, with nothing, since a restart needs both to see the loss.
-	unrepaid map[uint64]protocol.Amount
+	unrepaid map[loss]protocol.Amount
 	// forgedAt is the last block in which an entry that was not the deposit took one of its fills, or zero.
 	forgedAt uint64
 	oldest   ethrpc.Header // of all those blocks
 	totals   *Totals
+}
+
+type loss struct {
+	block  uint64
+	sender common.Address
 }
 
 // filled is a lot of which some payments are not repaid.
@@ -60,8 +67,8 @@ type filled struct {
 
 // start tells a new book in which blocks its last fill can be.
 func (b *book) start(search span) {
-	b.search, b.unread = &search, newBookmark(nil, search.to+1)
-	b.fills, b.closed, b.unrepaid = map[common.Hash]*filled{}, map[common.Hash]*filled{}, map[uint64]protocol.Amount{}
+	b.search, b.unproven, b.unread = &search, search, newBookmark(nil, search.to+1)
+	b.fills, b.closed, b.unrepaid = map[common.Hash]*filled{}, map[common.Hash]*filled{}, map[loss]protocol.Amount{}
 }
 
 // isWhole reports that the book is true of one block, and not part of the way to a later one.
@@ -71,14 +78,17 @@ func (b *book) exposure() (e exposure) {
 	for _, f := range b.fills {
 		e.add(f.sender, f.owed)
 	}
-	for _, amount := range b.unrepaid {
-		e.total += amount
+	for lost, amount := range b.unrepaid {
+		e.add(lost.sender, amount)
 	}
 	return e
 }
 
 func (b *book) blocks() []uint64 {
-	blocks := slices.Collect(maps.Keys(b.unrepaid))
+	var blocks []uint64
+	for lost := range b.unrepaid {
+		blocks = append(blocks, lost.block)
+	}
 	for _, f := range b.fills {
 		blocks = append(blocks, f.block)
 	}
@@ -95,9 +105,12 @@ func (b *book) advance(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Hea
 		b.unread[0].from = to.Number + 1
 	}
 	if b.search != nil {
-		if err := b.findBookmark(ctx, ledger, to); err != nil {
+		if err := b.findBookmark(ctx, ledger); err != nil {
 			return err
 		}
+	}
+	if err := b.prove(ctx, ledger); err != nil {
+		return err
 	}
 	if err := b.readOn(ctx, ledger, to); err != nil {
 		return err
@@ -114,7 +127,7 @@ func (b *book) query(topics ...[]common.Hash) ethereum.FilterQuery {
 func (b *book) topic() []common.Hash { return []common.Hash{common.BytesToHash(b.filler[:])} }
 
 // findBookmark searches back through the loss window for the newest fill that has one. A fill that another program made with this key has none.
-func (b *book) findBookmark(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Header) error {
+func (b *book) findBookmark(ctx context.Context, ledger *ethrpc.Quorum) error {
 	pages := 0
 	for page, err := range ethrpc.PagesBackward(ctx, ledger, b.query([]common.Hash{bridge.FilledTopic}, nil, b.topic()), b.search.from, b.search.to) {
 		if err != nil {
@@ -126,24 +139,25 @@ func (b *book) findBookmark(ctx context.Context, ledger *ethrpc.Quorum, to ethrp
 				return fmt.Errorf("read its last fill: %w", err)
 			}
 			if mark := bookmarkIn(newest.Data()); mark != nil {
-				b.unread = mark
+				b.unread, b.unproven.from = mark, max(b.unproven.from, mark[0].from)
 				break
 			}
 			b.unread = newBookmark(nil, page.From)
 		}
-		first, err := ledger.HeaderByNumber(ctx, page.From)
-		if err != nil {
-			return err
-		}
-		if b.search.to = page.From - 1; b.isForgotten(first, to) {
-			break
-		}
+		b.search.to = page.From - 1
 		if pages++; pages == pagesPerStep {
 			return errLearning
 		}
 	}
 	b.search = nil
 	return nil
+}
+
+func (b *book) prove(ctx context.Context, ledger *ethrpc.Quorum) (err error) {
+	if b.unproven.from, err = CheckLogs(ctx, ledger, b.unproven.from, b.unproven.to); err == nil && b.unproven.from <= b.unproven.to {
+		return errLearning
+	}
+	return err
 }
 
 func (b *book) readOn(ctx context.Context, ledger *ethrpc.Quorum, to ethrpc.Header) error {
@@ -224,17 +238,17 @@ func (b *book) compare(t taken) {
 	if f := cmp.Or(b.fills[t.lot], b.closed[t.lot]); f != nil && t.place < uint64(len(f.payments)) {
 		if due = f.payments[t.place].Amount; due != t.amount {
 			b.forgedAt = t.block
-			b.unrepaid[f.block] += 0
-			b.unrepaid[t.block] += 0
+			b.unrepaid[loss{f.block, t.sender}] += 0
+			b.unrepaid[t.loss] += 0
 		}
 		if f.awaited.SetBit(f.awaited, int(t.place), 0).Sign() == 0 {
 			delete(b.closed, t.lot)
 		}
 	}
 	if !t.isRepaid {
-		b.unrepaid[t.block] += due
+		b.unrepaid[t.loss] += due
 	} else if due > t.amount {
-		b.unrepaid[t.block] += due - t.amount
+		b.unrepaid[t.loss] += due - t.amount
 	}
 }
 
@@ -257,7 +271,7 @@ func (b *book) expire(ctx context.Context, ledger *ethrpc.Quorum, now ethrpc.Hea
 		if !b.isForgotten(b.oldest, now) {
 			break
 		}
-		delete(b.unrepaid, b.oldest.Number)
+		maps.DeleteFunc(b.unrepaid, func(lost loss, _ protocol.Amount) bool { return lost.block == b.oldest.Number })
 		maps.DeleteFunc(b.fills, func(_ common.Hash, f *filled) bool { return f.block == b.oldest.Number })
 	}
 	return nil

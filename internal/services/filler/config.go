@@ -65,7 +65,7 @@ type Policy struct {
 	CoinPrice protocol.Amount `toml:"coin_price"`
 	// MinLifetime is how long a deposit must have left before it expires.
 	MinLifetime service.Duration `toml:"min_lifetime"`
-	// MaxStall is how long a final deposit may wait for its mint before the filler stops filling its lane.
+	// MaxStall is how long a final deposit may wait for its mint before the filler stops filling the route.
 	MaxStall service.Duration `toml:"max_stall"`
 }
 

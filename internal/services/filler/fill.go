@@ -1,6 +1,7 @@
 package filler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,21 +75,25 @@ func (f *Filler) facts(now time.Time) facts {
 
 // openLots returns the lots that are not final and that nobody is known to have filled, in the lanes that are fit to fill.
 func (f *Filler) openLots(ctx context.Context) (open []*lot, failure error) {
-	f.isWaiting = false
-	pending, _ := f.account.pending()
-	routeStop := f.stop
+	f.isWaiting, f.laneStop = false, nil
+	var stops [protocol.Lanes]error
 	for _, q := range f.lanes() {
-		stop := routeStop
-		if stop == nil {
-			stop = f.whyNotLane(ctx, q)
-			f.isDue = f.isDue || errors.Is(q.err, errReading)
-			if q.err != nil && !errors.Is(q.err, errReading) {
-				failure = errors.Join(failure, fmt.Errorf("lane %d: %w", q.lane, q.err))
-			}
+		if f.stop != nil {
+			break
 		}
-		if q.lane == 0 {
-			f.firstLaneStop = stop
+		f.isDue = f.isDue || errors.Is(q.err, errReading)
+		if q.err != nil && !errors.Is(q.err, errReading) {
+			failure = errors.Join(failure, fmt.Errorf("lane %d: %w", q.lane, q.err))
 		}
+		if stops[q.lane] = f.whyNotLane(ctx, q); errors.Is(stops[q.lane], errStalled) { // All lanes have the same signers and coordinators.
+			f.stop = stops[q.lane]
+		} else if stops[q.lane] != nil {
+			f.laneStop = cmp.Or(f.laneStop, fmt.Errorf("lane %d: %w", q.lane, stops[q.lane]))
+		}
+	}
+	pending, _ := f.account.pending()
+	for _, q := range f.lanes() {
+		stop := cmp.Or(f.stop, stops[q.lane])
 		for _, l := range q.after(f.passedCount(q)) {
 			switch {
 			case l.takenOn == f.branch || pending[l.ID] || l.tries >= maxTries:
@@ -134,7 +139,7 @@ func (f *Filler) whyNotLane(ctx context.Context, q *queue) error {
 			return err
 		}
 		if waited := f.since(final); waited > f.Config.MaxStall.Duration {
-			return fmt.Errorf("the route is stalled: a deposit has been final for %s and is not minted", waited)
+			return fmt.Errorf("%w: a deposit has been final for %s and is not minted", errStalled, waited)
 		}
 	}
 	return nil

@@ -28,6 +28,7 @@ const (
 
 var (
 	errFencing  = errors.New("it is using up the nonces for which an earlier process may have signed fills")
+	errStalled  = errors.New("the route is stalled")
 	errUnsettle = errors.New("a reorg has replaced a block that it took as settled, so it starts again")
 )
 
@@ -68,14 +69,16 @@ type memory struct {
 	steppedAt time.Time
 	// isDue asks for another step at the same heads, and isWaiting for one at each of the destination's blocks.
 	isDue, isWaiting bool
-	// stop is what stops the whole route, and firstLaneStop that or what stops lane 0.
-	stop, firstLaneStop error
+	// stop is what stops the whole route, and laneStop what stops the first lane that is stopped by itself.
+	stop, laneStop error
 }
 
 type homeView struct {
 	head   ethrpc.Header
 	status bridge.Status
 	rule   protocol.Confirmations
+	// tagLag is how much older the block of the finality tag is, if the Vault waits for one.
+	tagLag time.Duration
 }
 
 type destinationView struct {
@@ -120,6 +123,7 @@ func (f *Filler) Step(ctx context.Context, now time.Time) error {
 		f.stop, f.isDue = bridge.MissingFeatureError{Feature: bridge.FastDeposits}, false
 		return f.stop
 	}
+	f.account.began = cmp.Or(f.account.began, uint64(now.Unix()))
 	head, err := f.Destination.Head(ctx)
 	if err != nil {
 		f.stop = fmt.Errorf("%s: %w", f.Route.Name, err)
@@ -130,7 +134,9 @@ func (f *Filler) Step(ctx context.Context, now time.Time) error {
 	if !f.isDue && homeHead.Hash == f.home.head.Hash && !(isBusy && head.Hash != f.dest.head.Hash) && now.Sub(f.steppedAt) < idleEvery {
 		return nil
 	}
-	f.isDue, f.steppedAt = false, now
+	if f.isDue, f.steppedAt = false, now; head.Hash == f.dest.head.Hash && uint64(now.Unix()) > f.account.began+patienceSeconds {
+		f.account.askForBlock()
+	}
 
 	// A home ledger that cannot be read stops the fills, but not the care of what has been sent.
 	err = f.Destination.Parallel(ctx,
@@ -166,7 +172,13 @@ func (f *Filler) readHome(ctx context.Context, head ethrpc.Header) error {
 		if err != nil {
 			return err
 		}
-		f.home = homeView{head, status, rule}
+		tagged := head
+		if rule.TagLag > 0 {
+			if tagged, err = f.Home.HeaderByNumber(ctx, head.Number-min(head.Number, rule.TagLag)); err != nil {
+				return err
+			}
+		}
+		f.home = homeView{head, status, rule, time.Duration(head.Time-min(head.Time, tagged.Time)) * time.Second}
 		f.recent = slices.DeleteFunc(append(f.recent, f.home), func(view homeView) bool { return f.since(view.head) > f.Config.MaxStall.Duration })
 	}
 	if f.book.at == 0 { // The queues begin at the cursors of a settled block.
@@ -269,6 +281,9 @@ func (f *Filler) whyNot(now time.Time) error {
 			return fmt.Errorf("the %s is not in service", name)
 		}
 	}
+	if f.home.tagLag > protocol.LateTag {
+		return fmt.Errorf("%w: the finality tag of %s is %s behind", errStalled, f.Route.Home, f.home.tagLag)
+	}
 	if f.book.forgedAt > f.dest.status.RepairedAt {
 		return fmt.Errorf("a forged deposit used up one of its fills in block %d, so a quorum of the signers' keys is stolen; it waits for the bridge's repair", f.book.forgedAt)
 	}
@@ -320,9 +335,11 @@ func (f *Filler) settle(ctx context.Context) error {
 	}
 
 	if f.settled.Number == 0 {
-		search := span{max(f.Route.Brindle.DeployedAt, 1), block.Number}
-		if f.isNewKey {
-			search.from = max(search.from, f.began-min(f.began, maxSettleDepth))
+		search := span{max(f.Route.Brindle.DeployedAt, 1, f.began-min(f.began, maxSettleDepth)), block.Number}
+		if !f.isNewKey {
+			if search.from, err = WindowStart(ctx, ledger, f.Route.Brindle, block, f.Config.LossWindow.Duration); err != nil {
+				return err
+			}
 		}
 		f.book.start(search)
 		f.account.settle(nonce)
@@ -333,6 +350,9 @@ func (f *Filler) settle(ctx context.Context) error {
 		f.isDue = true
 		return nil
 	} else if err != nil {
+		if errors.Is(f.stop, errLearning) {
+			f.stop = fmt.Errorf("%w: %w", errLearning, err)
+		}
 		return err
 	}
 	f.account.settle(nonce)

@@ -73,7 +73,7 @@ func lotsIn(data []byte) (map[common.Hash]*filled, error) {
 
 // taken is what one Repaid or NotRepaid log did with one payment that the filler had made.
 type taken struct {
-	block    uint64
+	loss
 	lot      common.Hash
 	place    uint64
 	amount   protocol.Amount // of the entry, which three stolen keys can forge
@@ -132,7 +132,7 @@ func (b *book) takenIn(own, deliveries []types.Log) (all []taken, _ error) {
 				if !isKnown {
 					return nil, fmt.Errorf("%w: transaction %s lacks its lots", bridge.ErrBadLogs, log.TxHash)
 				}
-				all = append(all, taken{log.BlockNumber, lot.ID, first + uint64(i) - lot.First, entry.Amount, own[0].Topics[0] == bridge.RepaidTopic})
+				all = append(all, taken{loss{log.BlockNumber, lot.Sender}, lot.ID, first + uint64(i) - lot.First, entry.Amount, own[0].Topics[0] == bridge.RepaidTopic})
 			}
 		}
 	}

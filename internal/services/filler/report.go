@@ -23,7 +23,7 @@ func (t *Totals) add(more Totals) {
 
 // Report is how a filler stands after a step.
 type Report struct {
-	// Stop says why it fills nothing in lane 0, or is nil.
+	// Stop says why it fills nothing on the route, or in one lane, or is nil.
 	Stop error
 	// Lost is the part of AtRisk whose deposits were refunded, were replaced by forged ones, or are not in the Vault's outbox. One that comes back is no longer lost.
 	AtRisk, Lost protocol.Amount
@@ -36,7 +36,7 @@ type Report struct {
 
 // Report returns a copy of the figures.
 func (f *Filler) Report() Report {
-	r := Report{Stop: cmp.Or(f.account.sender.OutOfCoin(), f.stop, f.firstLaneStop), AtRisk: f.exposure().total, Lost: f.lost, Tokens: f.dest.tokens, Totals: f.totals, Passed: maps.Clone(f.passed)}
+	r := Report{Stop: cmp.Or(f.account.sender.OutOfCoin(), f.stop, f.laneStop), AtRisk: f.exposure().total, Lost: f.lost, Tokens: f.dest.tokens, Totals: f.totals, Passed: maps.Clone(f.passed)}
 	r.Lost = min(r.Lost, r.AtRisk) // It may be from before the last repayments.
 	if f.coin != nil {
 		r.Coins = inCoins(f.coin)

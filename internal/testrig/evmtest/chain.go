@@ -135,6 +135,7 @@ func (c *Chain) extend(branch []Block, timestamp uint64, txs []Tx) []Block {
 	for i := range b.Logs {
 		b.Logs[i].Index = uint(i)
 	}
+	b.HasLogs = len(b.Logs) > 0
 	return append(branch, b)
 }
 

@@ -183,7 +183,7 @@ func (n *Node) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types
 		return nil, ethrpc.ErrNotFound
 	}
 	for _, b := range blocks {
-		if n.Unreadable != nil && n.Unreadable(b.Number, query.Topics[0][0]) {
+		if n.Unreadable != nil && len(query.Topics) > 0 && n.Unreadable(b.Number, query.Topics[0][0]) {
 			return nil, errors.New("websocket: read limit exceeded")
 		}
 		for _, log := range b.Logs {

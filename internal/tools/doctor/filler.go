@@ -25,6 +25,7 @@ func Filler(ctx context.Context, path string) Report {
 		settings.spending = inBatches(c.MaxTxGas, c.MaxFeeGwei)
 		return routeSettings{ledgerSettings: settings, own: func(r *Report, _ protocol.Route, account common.Address, views []*ledgerView) {
 			r.checkFilling(ctx, c.Policy, views)
+			r.checkOldLogs(ctx, c.Policy, views[protocol.Brindle])
 			r.checkInventory(ctx, c.Policy, views[protocol.Brindle], account)
 		}}
 	}
@@ -48,6 +49,17 @@ func (r *Report) checkFilling(ctx context.Context, policy filler.Policy, views [
 	home := views[protocol.Ashgrove].status
 	if first := policy.Tiers()[0]; home.Tag() == protocol.NoTag && first.Blocks >= uint64(home.Confirmations.Current[0]) {
 		r.add(Warning, "confirmations", "lower them", "the smallest deposits are final after %d confirmations, and it waits for %d, so it will not fill them", home.Confirmations.Current[0], first.Blocks)
+	}
+}
+
+func (r *Report) checkOldLogs(ctx context.Context, policy filler.Policy, e *ledgerView) {
+	subject := e.side.String() + " old logs"
+	from, err := filler.WindowStart(ctx, e.nodes, e.End, e.head, policy.LossWindow.Duration)
+	for err == nil && from <= e.head.Number {
+		from, err = filler.CheckLogs(ctx, e.nodes, from, e.head.Number)
+	}
+	if !r.fault(subject, err, "use nodes that keep the logs of a whole loss_window") {
+		r.fine(subject, "its first node has those of the last %s", policy.LossWindow)
 	}
 }
 

@@ -108,7 +108,7 @@ func (w *world) deposited() iter.Seq2[common.Address, uint64] {
 	}
 }
 
-// outstanding returns what a filler has paid and has not been repaid, in all and by sender. The second leaves out refunded deposits.
+// outstanding returns what a filler has paid and has not been repaid, in all and by sender.
 func (w *world) outstanding(b books, h *host) (total protocol.Amount, bySender map[common.Address]protocol.Amount) {
 	bySender = map[common.Address]protocol.Amount{}
 	for recipient, credits := range b.credits {
@@ -116,9 +116,8 @@ func (w *world) outstanding(b books, h *host) (total protocol.Amount, bySender m
 			if c.from != h.key.Address() || i == 0 && b.isRepaid[recipient] {
 				continue
 			}
-			if total += c.amount; !b.isRefunded[recipient] {
-				bySender[w.payments[recipient].sender] += c.amount
-			}
+			total += c.amount
+			bySender[w.payments[recipient].sender] += c.amount
 		}
 	}
 	return total, bySender

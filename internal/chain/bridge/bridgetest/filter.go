@@ -14,5 +14,5 @@ func Matches(query ethereum.FilterQuery, log types.Log) bool {
 			return false
 		}
 	}
-	return slices.Contains(query.Addresses, log.Address)
+	return len(query.Addresses) == 0 || slices.Contains(query.Addresses, log.Address)
 }
