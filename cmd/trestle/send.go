@@ -28,6 +28,9 @@ func depositCommand() *cobra.Command {
 	command.Flags().Uint16Var(&s.order.FillFeeBps, "fill-fee-bps", 0,
 		fmt.Sprintf("the fee of --fast, in `N` ten-thousandths of the amount, up to %d (default %d)", client.MaxFillFeeBps, client.DefaultFillFeeBps))
 	command.PreRunE = func(command *cobra.Command, _ []string) error { // A deposit's last ledger is its route's.
+		if command.Flags().Changed("fill-fee-bps") && s.order.FillFeeBps == 0 { // An Order takes that for the default.
+			return usageError(errors.New("--fill-fee-bps must be at least 1; to pay no fee, leave out --fast"))
+		}
 		if route := command.Flags().Lookup("route"); s.to.ledger != "" && route.Changed && !strings.EqualFold(route.Value.String(), s.to.ledger) {
 			return usageError(errors.New("--route and --to name two ledgers, and a deposit goes to one"))
 		} else if s.to.ledger != "" {

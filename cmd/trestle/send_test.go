@@ -135,3 +135,12 @@ func TestToTakesARecipientALedgerOrBoth(t *testing.T) {
 		}
 	}
 }
+
+func TestAFillersFeeOfZeroIsRefused(t *testing.T) {
+	for fee, isRefused := range map[string]bool{"0": true, "1": false} {
+		command := depositCommand()
+		if err := errors.Join(command.ParseFlags([]string{"--fast", "--fill-fee-bps", fee}), command.PreRunE(command, nil)); (err != nil) != isRefused {
+			t.Errorf("a fee of %s gives %v", fee, err)
+		}
+	}
+}

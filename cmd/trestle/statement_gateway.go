@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	books "trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -41,6 +42,9 @@ func (f *statementFlags) runForGateway(ctx context.Context, out, warnings io.Wri
 		return json.NewEncoder(out).Encode(statement)
 	case !f.hasLines:
 		return printGatewayStatement(out, &statement)
+	}
+	if !statement.Final {
+		statement.Missing = append(statement.Missing, books.NotFinal(statement.Through))
 	}
 	for _, note := range statement.Missing {
 		fmt.Fprintln(warnings, "INCOMPLETE:", note)

@@ -22,8 +22,8 @@ labels:
 {{- if contains "\"pkcs11\":" (toJson $config) }}
   {{- fail "this chart takes no key in a hardware module: Kubernetes would offer a wrong PIN again until the module locks" }}
 {{- end }}
-{{- if and (gt (int .Values.replicas) 1) (ne $role "api") (not (and (eq $role "gateway") $config.database)) }}
-  {{- fail "replicas must be 1: only an API, and a gateway with a PostgreSQL database, can have more" }}
+{{- if and (gt (int .Values.replicas) 1) (not (and (eq $role "api") $config.data_dir)) (not (and (eq $role "gateway") $config.database)) }}
+  {{- fail "replicas must be 1: only an API with a data_dir, and a gateway with a PostgreSQL database, can have more; install an API again for each database" }}
 {{- end }}
 {{- if $config.data_dir }}{{ $_ := set $config "data_dir" "/var/lib/trestle/data" }}{{ end }}
 {{- range list $config $config.ops }}

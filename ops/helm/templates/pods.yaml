@@ -107,6 +107,9 @@ metadata:
   {{- include "trestle.metadata" . | nindent 2 }}
 spec:
   maxUnavailable: {{ .Values.maxUnavailable }}
+  {{- if ne (toString .Values.maxUnavailable) "0" }}
+  unhealthyPodEvictionPolicy: AlwaysAllow # A halted ledger makes every pod unready, and must not block a drain.
+  {{- end }}
   selector:
     matchLabels:
       {{- include "trestle.selector" . | nindent 6 }}

@@ -65,12 +65,12 @@ export const payeesOf = ({ to, refundTo, feeTo }: Terms): Address[] => [to, refu
 export function validateExtras(route: RouteIn, terms: Terms): void {
   const { direction, fast, fillFeeBps, lifetime, onward, refundTo, fee, feeTo, submitter } = terms
   const isDeposit = direction === 'deposits'
-  const isBps = Number.isInteger(fillFeeBps) && Number(fillFeeBps) >= 0 && Number(fillFeeBps) <= maxFillFeeBps
+  const isBps = Number.isInteger(fillFeeBps) && Number(fillFeeBps) >= 1 && Number(fillFeeBps) <= maxFillFeeBps
   const problems: [isWrong: unknown, problem: string][] = [
     [fast !== undefined && typeof fast !== 'boolean', "An order's `fast` is true or false."],
     [fast && !isDeposit, 'Only a deposit can be fast.'],
     [fillFeeBps && !fast, "Only a fast deposit has a filler's fee."],
-    [fillFeeBps !== undefined && !isBps, `A filler's fee is a whole number of ten-thousandths, up to ${maxFillFeeBps}.`],
+    [fillFeeBps !== undefined && !isBps, `A filler's fee is a whole number of ten-thousandths, from 1 up to ${maxFillFeeBps}.`],
     [fast && lifetime && lifetime < maxLifetime, 'A fast deposit has a lifetime of 26 hours. Leave the lifetime out.'],
     [onward && isDeposit, "Only a burn goes on to another ledger. Send a deposit on that ledger's own route."],
     [refundTo && !onward, 'Only an onward transfer has a refund address.'],

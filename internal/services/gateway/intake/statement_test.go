@@ -26,7 +26,7 @@ func TestAStatementThatCannotBeMadeIsRefusedWithItsCause(t *testing.T) {
 		r := o.Routes[0]
 		r.Books = &statement.Books{Store: r.Store, Accounts: []common.Address{r.Treasury}}
 	})
-	must.NoError(t, errors.Join(f.Store.SaveHoldings(t.Context(), protocol.Brindle, 1, store.Holdings{}), f.Store.PruneBooks(t.Context(), -time.Second)))
+	must.NoError(t, errors.Join(f.Store.SaveHoldings(t.Context(), protocol.Brindle, 1, store.Holdings{}), f.Store.PruneBooks(t.Context(), -time.Second-time.Hour)))
 	for _, path := range []string{"GET /v1/statement", "GET /v1/statement/lines.csv", "GET /v1/statement/lines.json"} {
 		for query, want := range map[string]payments.Error{
 			"?from=2999-01-01":               {Code: payments.InvalidRequest, Field: "to"},

@@ -2,8 +2,10 @@ package statement
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"runtime"
+	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -17,9 +19,14 @@ var workers = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 6))
 
 // Lines are those of a statement, which have yet to be read.
 type Lines struct {
-	// Missing is the statement's.
+	// Missing is the statement's, and also says if that is not final.
 	Missing []string
 	Write   func(context.Context, io.Writer) error
+}
+
+// NotFinal says what the lines lack of a period that is booked only up to some time.
+func NotFinal(through time.Time) string {
+	return fmt.Sprintf("The period is not final. The lines reach only to %s.", through.Format(time.RFC3339))
 }
 
 // Export checks that all lines of a period are kept.
@@ -33,6 +40,8 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 	}
 	if err != nil {
 		return lines, err
+	} else if s.To.Before(period.To) {
+		lines.Missing = append(lines.Missing, NotFinal(s.To))
 	}
 	lines.Write = func(ctx context.Context, w io.Writer) error {
 		out := newLineWriter(w, format)

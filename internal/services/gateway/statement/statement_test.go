@@ -283,7 +283,7 @@ func TestTheSumsOutliveThePaymentsAndWhatIsGoneIsRefused(t *testing.T) {
 			c.t.Errorf("%+v became %+v", first, again)
 		}
 
-		must.NoError(c.t, c.Store.PruneBooks(ctx, time.Second))
+		must.NoError(c.t, c.Store.PruneBooks(ctx, time.Second-time.Hour))
 		if _, err := c.Books.Statement(ctx, period); !errors.Is(err, statement.ErrPruned) {
 			c.t.Errorf("a statement of pruned books gives %v", err)
 		}
@@ -323,5 +323,18 @@ func TestAStatementSaysWhereTheBooksBegin(t *testing.T) {
 			c.t.Errorf("it says that it lacks %q", missing)
 		}
 		c.check(c.awaitFinal(since))
+	})
+}
+
+func TestTheLinesOfAPeriodThatIsNotFinalSaySo(t *testing.T) {
+	inCompany(t, func(c *company) {
+		period := transfer.Period{From: now(), To: now().Add(10 * time.Second)}
+		c.awaitFinal(period)
+		for more, want := range map[time.Duration]int{0: 0, time.Hour: 1} {
+			lines := must.Get(c.Books.Export(c.t.Context(), transfer.Period{From: period.From, To: period.To.Add(more)}, payments.CSV))
+			if len(lines.Missing) != want {
+				c.t.Errorf("with %s more, the lines lack %q", more, lines.Missing)
+			}
+		}
 	})
 }

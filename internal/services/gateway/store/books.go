@@ -131,7 +131,7 @@ func (s *Store) Holdings(ctx context.Context, side protocol.Side, block uint64) 
 // PruneBooks deletes the entries, costs and holdings that are older than a retention.
 func (s *Store) PruneBooks(ctx context.Context, retention time.Duration) error {
 	return s.writeWhile(ctx, func(t *session) (hasMore bool, _ error) {
-		before := t.longerAgoThan(retention)
+		before := t.longerAgoThan(retention + clockSlack) // A period needs the rows of that much before it.
 		const atOnce = pagesAtOnce * pageSize
 		var entries []int64
 		if err := t.each(func(rows scanner) error {

@@ -71,7 +71,15 @@ func TestTwoLeadersBookABlockOnce(t *testing.T) {
 			f.is(f.SaveHoldings(ctx, protocol.Brindle, 7, held), nil)
 			f.equal(ok(f.Holdings(ctx, protocol.Brindle, 7)), held)
 		}
-		f.is(f.PruneBooks(ctx, -time.Second), nil)
+		f.is(f.PruneBooks(ctx, -time.Second-clockSlack), nil)
 		f.equal(len(ok(f.Costs(ctx, protocol.Brindle, 0, 9))), 0)
+	})
+}
+
+func TestBooksAreKeptForAllOfTheirRetention(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.is(f.SaveHoldings(f.Context(), protocol.Brindle, 7, Holdings{}), nil)
+		f.is(f.PruneBooks(f.Context(), 0), nil)
+		f.equal(ok(f.Books(f.Context())).EntriesFrom.After(time.Now()), false)
 	})
 }
