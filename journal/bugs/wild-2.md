@@ -12,5 +12,5 @@ Test: go test -C lab ./sim/fillersim -run TestItStopsOnNodesThatHavePrunedTheLog
 **Fix.** Before it trusts its book, it finds the oldest block that it relies on whose Bloom filter is not empty, and asks for that block's logs. If there are none, it fills nothing, and `/readyz` names the block.
 The doctor makes the same check for the whole `loss_window`.
 
-**Cost.** A few more requests at a start, and one for each block of a stretch in which the whole ledger has no logs. The nodes must answer one query by block hash that names no address.
+**Cost.** A few more requests at a start, and one for each block of a stretch in which the whole ledger has no logs. The nodes must answer one query for a single block that names no address.
 A node that omits some logs and not the oldest is a liar, and needs outvoting as before.

@@ -3,6 +3,7 @@ package filler
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -41,7 +42,8 @@ func CheckLogs(ctx context.Context, ledger ethrpc.Client, from, to uint64) (next
 			from += uint64(len(headers))
 			continue
 		}
-		if logs, err := ledger.Logs(ctx, ethereum.FilterQuery{BlockHash: &headers[i].Hash}); err != nil {
+		number := new(big.Int).SetUint64(headers[i].Number) // The book asks by range too, which a node may serve from another store.
+		if logs, err := ledger.Logs(ctx, ethereum.FilterQuery{FromBlock: number, ToBlock: number}); err != nil {
 			return from, fmt.Errorf("read the logs of block %d, which is within loss_window: %w", headers[i].Number, err)
 		} else if len(logs) == 0 {
 			return from, fmt.Errorf("the nodes have pruned the logs of block %d, which is within loss_window, so it cannot tell what it has at risk", headers[i].Number)
