@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
@@ -55,6 +56,9 @@ func (r *Report) checkFilling(ctx context.Context, policy filler.Policy, views [
 func (r *Report) checkOldLogs(ctx context.Context, policy filler.Policy, e *ledgerView) {
 	subject := e.side.String() + " old logs"
 	from, err := filler.WindowStart(ctx, e.nodes, e.End, e.head, policy.LossWindow.Duration)
+	if oldest := new(big.Int).SetUint64(min(from, e.head.Number)); err == nil { // A node may refuse it even if it has no logs.
+		_, err = e.nodes.Logs(ctx, ethereum.FilterQuery{FromBlock: oldest, ToBlock: oldest, Addresses: e.Sources()})
+	}
 	for err == nil && from <= e.head.Number {
 		from, err = filler.CheckLogs(ctx, e.nodes, from, e.head.Number)
 	}
