@@ -125,6 +125,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [client-engine](client-engine.md) | The client is a thin layer over three packages. **Its comparing of routes was replaced** by [a-reference-has-one-route](a-reference-has-one-route.md). |
 | [a-reference-has-one-route](a-reference-has-one-route.md) | A text or a series names its route, and the others refuse it without asking. What 0.4.0 began ends under its old reference. |
 | [one-judge](one-judge.md) | One function gives each order its verdict, and a caller names the checks that it leaves out. |
+| [a-row-is-its-reference](a-row-is-its-reference.md) | A payroll searches the ledgers for other accounts' payments of its references, and must name its payer where the search cannot reach. |
 | [rows-across-payers](rows-across-payers.md) | A payroll follows whoever has paid a row, and never calls a stranger's payment its own. |
 | [routes-in-the-browser](routes-in-the-browser.md) | The SDK has a client for each route, and a page of the web app shows one route. |
 

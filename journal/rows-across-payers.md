@@ -8,7 +8,7 @@
 | Refuse the file, as for a payer in its results | A stranger could stop a whole payroll for the price of one row |
 | **A result of its own, `paid_by_other`** (chosen) | It is true, the other rows are paid, and the exit code is 3. Naming the account in `earlier_payer` makes it `paid` |
 
-The run follows the other account's transfer, since a refunded deposit leaves its row used. A text derived from the first was considered for that case, and not built: the row ends as `refunded`, and needs a new reference, as the payer's own refunded rows do.
+The run follows the other account's transfer, since a refunded deposit leaves its row used. A text derived from the first was considered for that case, and not built: the row ends as `refunded`, and needs a new reference, as the payer's own refunded rows do. It [has been built since](bugs/loose-7.md).
 
 The results name the run's own payer on such a line. Had they named the other account, the next run would have taken it for a second payer of the file.
 

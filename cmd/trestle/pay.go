@@ -50,6 +50,7 @@ Running it again pays only what is unpaid, even after a crash or an edit.`,
 	p.gateway.register(command, "pay from the treasury of")
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows for whose recipients the file had other rows before")
 	registerNewSince(flags, &p.newSince, "what is unpaid")
+	flags.Lookup("new-since").Usage = "say that the file dates from this `time`, and not from five days ago, so that no earlier payment is mistaken for one of its rows"
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
 	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")

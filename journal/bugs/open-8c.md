@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/tools/payroll -run TestAChangedReferenceIsNoticedThoughItsBlock
 
 # A changed reference is paid again where nothing ties it to the old one
@@ -12,3 +12,6 @@ To refuse would have users pass `--new-payments` every month, which also turns o
 **Way out.** Never change a reference, and keep the results with the file.
 
 **Second reading.** The test shows the bug. The attempt is real, since it closed the part that the ledger can show, which held on the real programs. The reason for the rest is sound: no input tells the two files apart.
+
+**Fixed since,** as the review of 0.4.0 proposed: a run may refuse both. It reads the payer's transfers since [the file's date](../a-row-is-its-reference.md#a-files-date), and refuses an unpaid row that has
+the recipient and amount of one whose text the file lacks. `--new-since` lifts that check alone. The test was an expected failure. What is left is [open-8d](open-8d.md).

@@ -127,6 +127,9 @@ func (h historyReader) add(from origin) error {
 		}
 		row := h.byReference[old.Reference]
 		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
+		if isOwn && isSame {
+			row.isInResults = true
+		}
 		isRemoved := isOwn && !isSame && (old.Result == Pending || old.Result == removed)
 		if isShared && (old.Payer == h.payer || slices.Contains(h.earlier, old.Payer)) {
 			row.recall(old.left)

@@ -103,7 +103,7 @@ func (r *Run) review(ctx context.Context, rows []*Row, hasCaughtUp bool) (transf
 			row.Outcome = outcomes[i]
 		case row.hasVanished(asOf):
 			row.Outcome = vanished(r.Payer, "the gateway has sent it")
-		case row.Payer != r.Payer || row.Result == Cancelled || row.isInstant:
+		case row.Payer != r.Payer || row.Result == Cancelled || row.isInstant || row.isUnguarded:
 			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
 			row.setAside("a reorg undid its cancellation or an earlier payment, which may yet come back")
 		default:
@@ -190,13 +190,17 @@ func (r *Run) outcomeOf(row *Row, payer Payer, review client.Review, order int) 
 	case use == nil:
 		return Outcome{Result: Failed, Payer: payer, Detail: verdict.Err.Error()}
 	case use.Payment == nil:
-		return Outcome{Result: Cancelled, Payer: payer, Detail: "its reference is cancelled; to pay it, give it a new one", isFinal: use.Final}
+		return Outcome{Result: Cancelled, Payer: payer, Detail: "its reference is cancelled, so this account will never pay it, though one that has taken the file over may", isFinal: use.Final}
 	}
 	paid := use.Payment
 	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, block: paid.Block, isFinal: use.Final, isInstant: paid.Instant}
 	switch {
 	case !paid.Pays(reading.Due{To: row.Recipient, Amount: row.Amount, IsNet: true}):
-		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
+		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference as a row of its own"
+		if sent != nil {
+			result, _ := resultOf(sent)
+			outcome.isReturned = result == Refunded
+		}
 	case !use.Final:
 	case paid.Instant:
 		outcome.Result, outcome.Detail = Paid, "it was paid on "+r.Bridge.Config().Deployment.Name(protocol.Brindle)+", without crossing the bridge"
@@ -205,6 +209,9 @@ func (r *Run) outcomeOf(row *Row, payer Payer, review client.Review, order int) 
 	default:
 		if outcome.Result, outcome.Detail = resultOf(sent); !sent.Version1 { // This bridge uses version 1's IDs again.
 			outcome.Transfer = sent.ID
+		}
+		if outcome.Result == Refunded {
+			outcome.Detail += fmt.Sprintf("; to pay it again, change its reference to %q, which every copy of the file pays once", retryOf(row.Reference))
 		}
 		outcome.noteLoss(row.Amount, sent.PaidOut)
 	}
@@ -234,9 +241,9 @@ func resultOf(t *transfer.Transfer) (_ Result, detail string) {
 	case t.Spendable() || t.Void.Outcome == transfer.VoidPaid:
 		return Paid, ""
 	case t.Stage == transfer.Refunded || t.Void.Outcome == transfer.VoidRefunded:
-		return Refunded, "it was not minted, and went back to the payer; to pay it again, give it a new reference"
+		return Refunded, "it was not minted, and went back to the payer"
 	case t.Stage == transfer.Owed && t.Refund != nil:
-		return Refunded, "it was not minted, and the Escrow owes it to the payer; to pay it again, give it a new reference"
+		return Refunded, "it was not minted, and the Escrow owes it to the payer"
 	case t.Stage == transfer.Owed:
 		return Owed, "the Escrow will pay it once the dollar's issuer allows that; do not pay it again"
 	}

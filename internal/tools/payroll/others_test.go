@@ -25,9 +25,9 @@ func TestARowThatAnotherAccountHasPaidIsNotPaidAgain(t *testing.T) {
 		const rows = "ANA,5,a\nBEN,6,b\nBEN,8,c\n"
 		o.named = &Payer{Direction: protocol.Deposits}
 		o.elsewhere(o.stranger(), func() { o.Fast = true; o.pay("ANA,5,a\nBEN,7,b\n") })
-		o.pay(rows, PaidByOther)
-		o.pay(rows, PaidByOther)
-		o.expectSent(4)
+		o.pay(rows, PaidByOther, Conflict)
+		o.pay(rows, PaidByOther, Conflict)
+		o.expectSent(3)
 		o.earlier = []common.Address{gatewaytest.Treasury.Address()}
 		o.pay("ANA,5,a\n")
 	})

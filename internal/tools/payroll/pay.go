@@ -50,7 +50,10 @@ func (r *Run) settle(ctx context.Context) error {
 	progress := reporter{Run: r}
 	for failures := 0; len(active)+len(waiting) > 0; {
 		more := min(len(waiting), max(0, window-len(those(active, isPending))))
-		if err := r.look(ctx, waiting[:more]); err != nil { // The plan may be hours old.
+		if more > 0 { // The plan may be hours old.
+			r.searchOn(ctx)
+		}
+		if err := r.look(ctx, waiting[:more]); err != nil {
 			return err
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]

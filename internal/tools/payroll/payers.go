@@ -60,7 +60,7 @@ func (r *Run) checkNamed() error {
 
 // checkPayers refuses a run unless it looks up the references of every payer that is known to have had its rows.
 func (r *Run) checkPayers(h *history) error {
-	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), func(a, b Payer) int { return strings.Compare(a.String(), b.String()) }) {
+	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), Payer.compare) {
 		if payer.Route != r.Payer.Route {
 			return refuse("%s shows this file on another route, as paid by %s. Each route has its own references, so rows would be paid twice.\n"+
 				"Finish it there, or cancel its unpaid rows there and give them new references in a new file", h.payers[payer].source, payer)

@@ -15,7 +15,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -133,13 +132,14 @@ func TestACopyWhosePayerWasChangedFromAGatewaysIsNotPaidAgain(t *testing.T) {
 	})
 }
 
-func TestACopyWhosePayerWasChangedIsRefusedWhereNoRowsAreRecorded(t *testing.T) {
+func TestACopyWhosePayerWasChangedIsNotPaidAgainWhereNoRowsAreRecorded(t *testing.T) {
 	withoutRows(t, func(o *office) {
 		own := o.Options
 		o.useGateway(1_000)
 		o.elsewhere(o.Options, func() { o.pay("ANA,5,a\n") })
 		o.Options = own
-		knownbug.Expect(o.t, "open-1b", "paid again", o.paysAgain("ANA,5,a\n"))
+		o.pay("ANA,5,a\n", PaidByOther)
+		o.expectSent(1)
 	})
 }
 
@@ -188,6 +188,8 @@ func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
 	withoutRows(t, func(o *office) {
 		const row = "ANA,5,a\n"
 		o.elsewhere(o.Options, func() { o.pay(row) })
+		o.NewSince = time.Now()
+		o.bury() // Otherwise the search finds it, and the gateway is not asked.
 		folder, request := o.t.TempDir(), requestOf(protocol.Deposits, &Row{Recipient: common.HexToAddress(ana), Amount: 5 * dollar, Reference: "a"})
 		db, key := o.OpenStore(o.t, folder), keyOf(protocol.Deposits, &Row{Recipient: request.Recipient, Amount: request.Amount, Reference: "a"})+"0"
 		must.Get(db.Accept(o.ctx, []store.Submission{{Payment: store.Payment{Key: key, Queue: store.Deposits, Request: request}}}))
@@ -205,7 +207,7 @@ func TestARowThatAGatewayOnceFoundPaidElsewhereIsNotTriedAgain(t *testing.T) {
 		o.refuses(row, clerk.Address().Hex()+" in a column earlier_payer")
 		o.earlier = []common.Address{clerk.Address()}
 		o.pay(row)
-		o.expectSent(1)
+		o.expectSent(2)
 	})
 }
 

@@ -29,12 +29,16 @@ type Options struct {
 	Fast bool
 	// NewPayments is the user's word that a row is another payment, even if the payroll has lost a row for its recipient.
 	NewPayments bool
-	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
+	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order. The file dates from it.
 	NewSince time.Time
 	// Archive is a folder with the results of this machine's runs on this bridge, as each began, and the rows that they saw leave.
 	Archive string
 	// Say prints a line of progress. It may be called concurrently.
 	Say func(format string, args ...any)
+
+	// These replace the constants of their names, unless they are zero.
+	mostSearched int
+	usualPeriod  time.Duration
 }
 
 // Run is a file that has been compared with the ledgers.
@@ -62,6 +66,7 @@ type Run struct {
 	// few blocks, however the file is reordered.
 	sorted []*Row
 	lots   lotBook
+	search search
 }
 
 // Lock keeps other runs off a file and its results.
@@ -117,7 +122,13 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := r.look(ctx, r.sorted); err != nil {
 		return nil, err
 	}
+	if err := r.beginSearch(ctx); err != nil {
+		return nil, err
+	}
 	pending := those(r.Rows, isPending)
+	if err := r.findLookalikes(ctx, pending); err != nil {
+		return nil, err
+	}
 	for row, known := range past.of(r.Payer).rows {
 		row.request, row.mayBeSent = known.request, true
 	}
@@ -125,9 +136,14 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	problems = append(problems, r.checkRoutes(past)...)
+	old, err := r.paidBeforePeriod(ctx)
+	if err != nil {
+		return nil, err
+	}
+	problems = slices.Concat(problems, old, r.checkRoutes(past))
 	for _, row := range r.Rows {
-		if row.Result == Conflict || row.Result == Failed {
+		// A stranger's payment stops only its own row.
+		if row.Result == Conflict && !row.isOthers || row.Result == Failed {
 			problems = append(problems, Problem{row.Number, row.Detail})
 		}
 	}

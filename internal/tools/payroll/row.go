@@ -1,7 +1,7 @@
 // Package payroll pays the rows of a CSV file, each once. docs/payrolls.md is its manual.
 //
 // Only the ledger says what is paid: each row's reference is its payer's text reference there, and
-// the newest contracts also record each row across all payers. So a run keeps no state that
+// search.go tells how other accounts' payments of it are found. So a run keeps no state that
 // a later run needs, except the record of its payer, its rows, and which of them it saw leave.
 package payroll
 
@@ -59,6 +59,8 @@ func (p Payer) String() string {
 	return fmt.Sprintf("%s (%s)", p.Address, path.Join(p.Route, string(p.Direction)))
 }
 
+func (p Payer) compare(other Payer) int { return strings.Compare(p.String(), other.String()) }
+
 // opposite is the same account in the other direction.
 func (p Payer) opposite() Payer { return Payer{p.Address, p.Direction.Reverse(), p.Route} }
 
@@ -77,6 +79,11 @@ type Row struct {
 	mayBeSent      bool    // a transaction, or a request that got no answer, may carry it
 	isTied         bool    // a gateway has no request of it, and takes one only with the route's name before its reference
 	isPaidOpposite bool    // the payer has made this very payment in the other direction
+
+	others      []Payer     // The search has seen them pay its reference to its recipient.
+	namesake    *sighting   // another account's payment of its reference to somebody else
+	lookalike   common.Hash // a recent transaction in which the payer made this payment under another text
+	isInResults bool        // the file's own results have it
 
 	lot             *lot // in which it may have been filled
 	left            departure
@@ -97,11 +104,14 @@ type Outcome struct {
 	// PaidOut is what arrived of a row that is Reduced, or came back of one that a wind-down has Refunded.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 
-	other      Payer  // the ledger records the row for it
-	block      uint64 // that of Tx
-	isFinal    bool   // no reorg is expected to free its reference
-	isSetAside bool   // it is pending, and this run neither offers it nor waits for it
-	isInstant  bool   // it was paid on Brindle, without crossing the bridge
+	other       Payer  // the ledger records the row for it
+	block       uint64 // that of Tx
+	isFinal     bool   // no reorg is expected to free its reference
+	isSetAside  bool   // it is pending, and this run neither offers it nor waits for it
+	isInstant   bool   // it was paid on Brindle, without crossing the bridge
+	isReturned  bool   // what its reference paid was refunded
+	isOthers    bool   // Tx is of an account that the file does not name
+	isUnguarded bool   // the contracts would take the row beside that Tx
 }
 
 // hasEnded reports whether a run has nothing more to wait for.

@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/client"
 )
 
 // doubts finds the unpaid rows that have been paid in another way, or still may be.
@@ -25,8 +23,12 @@ func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, 
 	if err := r.addLedgersRows(ctx, h, unpaid); err != nil {
 		return nil, err
 	}
+	namesakes, err := r.checkSearch(h, unpaid)
+	if err != nil {
+		return nil, err
+	}
 	open, err := r.stillOpen(ctx, h, unpaid)
-	return slices.Concat(lost, r.renamed(h, unpaid), open), err
+	return slices.Concat(lost, namesakes, r.renamed(h, unpaid), open), err
 }
 
 // addLedgersRows stands in for the results of runs that this machine does not know. A block that paid some rows shows
@@ -50,8 +52,8 @@ func (r *Run) addLedgersRows(ctx context.Context, h *history, unpaid []*Row) err
 	}
 	isRow := make(map[common.Hash]bool, len(r.Rows))
 	for _, row := range r.Rows {
-		for _, text := range append(row.otherSpellings(), row.Reference) {
-			isRow[client.Text(text).Ref()] = true
+		for _, hash := range r.textsOf(row) {
+			isRow[hash] = true
 		}
 	}
 	var mu sync.Mutex
@@ -72,7 +74,7 @@ func (r *Run) addLedgersRows(ctx context.Context, h *history, unpaid []*Row) err
 
 // renamed finds the unpaid rows that may be earlier rows under new references, which the ledger would pay again.
 func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
-	if len(h.spellings)+len(h.payments)+len(h.dropped) == 0 {
+	if len(h.spellings)+len(h.payments)+len(h.dropped) == 0 && !slices.ContainsFunc(unpaid, hasLookalike) {
 		return nil
 	}
 	own := h.of(r.Payer)
@@ -90,6 +92,9 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 		} else if old := h.dropped[row.Recipient]; old != nil {
 			doubt = fmt.Sprintf("%s has a row for its recipient, %s, that the file has lost; if this row corrects that one, restore the reference, "+
 				"and if it is another payment, add --new-payments", old.path, old.name())
+		} else if hasLookalike(row) {
+			doubt = fmt.Sprintf("the payer has lately paid its recipient this amount under a reference that the file lacks, in transaction %s; if that was this row, "+
+				"restore the reference, and if it is another payment, pass --new-since with a later time, or --new-payments", row.lookalike)
 		}
 		if doubt != "" {
 			problems = append(problems, Problem{row.Number, doubt})
@@ -97,3 +102,5 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 	}
 	return problems
 }
+
+func hasLookalike(row *Row) bool { return row.lookalike != common.Hash{} }

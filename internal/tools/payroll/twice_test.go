@@ -74,7 +74,10 @@ func TestARowUnderAnotherReferenceIsPaidOnlyByChoice(t *testing.T) {
 		o.moveToAnotherFolder()
 		o.refuses("ANA,5.00,7\n", `was "007"`)
 		o.refuses("ANA,5.00,007\nBEN,6,rent for May\n", "--new-payments")
-		must.Get(o.plan("ANA,5,June ana\nBEN,6,June ben\n")) // With a new name and only new references, it is another payroll.
+		o.refuses("ANA,5,June ana\nBEN,6,June ben\n", "--new-since")
+		o.usualPeriod = time.Second
+		must.Get(o.plan("ANA,5,June ana\nBEN,6,June ben\n")) // Days later, with a new name and only new references, it is another payroll.
+		o.usualPeriod = 0
 
 		o.NewPayments = true
 		o.abandon("ANA,5.00,007\nBEN,6,rent for May\n")
@@ -107,7 +110,20 @@ func (o *office) paysAgain(rows string) error {
 func TestAChangedReferenceIsNoticedThoughItsBlockPaidNoOtherRow(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.elsewhere(o.Options, func() { o.pay("BEN,6,rent\n") })
-		knownbug.Expect(o.t, "open-8c", "paid again", o.paysAgain("BEN,6,rent for May\n"))
+		o.elsewhere(o.Options, func() { o.Fast = true; o.pay("ANA,100,wage\n") })
+		o.refuses("BEN,6,rent for May\n", "under a reference that the file lacks")
+		o.refuses("ANA,100,wage for May\n", "under a reference that the file lacks")
+		must.Get(o.plan("BEN,6,rent\nBEN,6,rent for June\nANA,7,bonus\n"))
+		o.NewSince = time.Now()
+		o.pay("BEN,6,rent for June\n")
+	})
+}
+
+func TestAReferenceThatIsChangedAfterDaysIsNoticedWithoutAnyRecord(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.elsewhere(o.Options, func() { o.pay("BEN,6,rent\n") })
+		o.usualPeriod = time.Second
+		knownbug.Expect(o.t, "open-8d", "paid again", o.paysAgain("BEN,6,rent for May\n"))
 	})
 }
 
@@ -224,6 +240,7 @@ func TestARunThatFoundAllPaidCountsAgainstAChangedReference(t *testing.T) {
 		o.pay(rows)
 		o.moveToAnotherFolder()
 		o.refuses(retyped, "--new-payments")
+		o.usualPeriod = time.Second
 		o.pay("ANA,5,feb ana\nBEN,6,feb ben\n") // It shares no reference.
 	})
 }
