@@ -28,3 +28,12 @@ It compares only rows that the lock guards, and arrivals, which are only ever ad
 | **A replica checks when it starts** | Chosen. A restart is somebody's act, and an upgrade from 0.4.0 is one |
 
 Only a route that was stopped for damage alone goes back. A copy, a lost commit or a recovery under way still needs `recover`, which makes the same check first.
+
+## The test
+
+The gateway's simulation runs on SQLite, so it could find none of this. `TestReplicasThatRaceRaiseNoFalseAlarm` has four replicas upgrade a database of 0.3.0 or 0.4.0 on a real PostgreSQL, and then
+accept, lead, prune, merge, read and restart on two routes. A proxy holds up single statements, also within one round trip. The test fails on a first read's alarm too, which the repeat would otherwise hide.
+`-race-seed N` draws other choices. A seed does not fix how the processes interleave, so a failure may take some runs to repeat.
+
+With the merge's snapshot undone, it failed in 3 runs of 3, and in 5 of their 6 races. Two earlier forms were weaker: one never pruned the database of 0.4.0, which waits for a checkpoint,
+and one had leases so short that a busy machine spent three minutes changing leaders.

@@ -11,14 +11,21 @@ import (
 
 // WriteNew creates a file atomically and syncs it to disk. It fails if the file exists.
 func WriteNew(path string, content []byte, mode fs.FileMode) error {
+	return FillNew(path, mode, func(draft *os.File) error {
+		_, err := draft.Write(content)
+		return err
+	})
+}
+
+// FillNew is WriteNew for content that a function writes to an empty draft, or has another write there.
+func FillNew(path string, mode fs.FileMode, fill func(draft *os.File) error) error {
 	dir := filepath.Dir(path)
 	temp, err := os.CreateTemp(dir, ".draft-")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temp.Name())
-	_, err = temp.Write(content)
-	if err = errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err == nil {
+	if err = errors.Join(fill(temp), temp.Chmod(mode), temp.Sync(), temp.Close()); err == nil {
 		err = os.Link(temp.Name(), path) // Unlike a rename, it fails if path exists.
 	}
 	if err == nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,17 +28,18 @@ func (db *DB) BackUp(ctx context.Context, path string) error {
 		return errors.New("no gateway has used the database; check data_dir")
 	}
 	path, err := filepath.Abs(path) // SQLite takes some other names for URLs.
-	if err == nil {
-		err = fsutil.WriteNew(path, nil, 0o600)
-	}
 	if err != nil {
 		return err
+	} else if _, err := os.Lstat(path); err == nil { // The copy may take long.
+		return fmt.Errorf("write %s: %w", path, os.ErrExist)
 	}
-	if _, err = db.db.Reader.ExecContext(ctx, "VACUUM INTO ?", path); err == nil {
-		return fsutil.SyncDir(filepath.Dir(path))
-	}
+	// SECURITY: the name appears last, since an empty file would pass for the backup of a new database.
+	err = fsutil.FillNew(path, 0o600, func(draft *os.File) error {
+		_, err := db.db.Reader.ExecContext(ctx, "VACUUM INTO ?", draft.Name())
+		return err
+	})
 	if database.IsCorrupt(err) && errors.Is(db.CheckWhole(ctx), ErrForeign) {
-		err = errors.Join(errCorrupt, db.MarkAllStale(ctx, isDamaged))
+		return errors.Join(errCorrupt, db.MarkAllStale(ctx, isDamaged))
 	}
-	return errors.Join(err, os.Remove(path))
+	return err
 }

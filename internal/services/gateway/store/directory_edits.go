@@ -33,7 +33,7 @@ type Edited struct {
 // It completes the entry of the log. The error is ErrConflict if the Edit's idempotency key was used for another.
 func (db *DB) EditAccount(ctx context.Context, edit Edit, apply func(*Account, *payments.AccountChange) error) (after Edited, _ error) {
 	id := shortOfText(edit.Account)
-	err := db.editDirectory(ctx, &edit, func(t *session, _ *header, _ int64, isRepeat bool) error {
+	err := db.editDirectory(ctx, &edit, func(t *session, h *header, losses int64, isRepeat bool) error {
 		stored, err := decodeRows[Account](t, "SELECT body FROM gateway_directory WHERE id = $1", id)
 		if after.Account = append(stored, Account{})[0]; err != nil || isRepeat {
 			return err
@@ -43,7 +43,7 @@ func (db *DB) EditAccount(ctx context.Context, edit Edit, apply func(*Account, *
 			return err
 		}
 		after.Name = edit.Account
-		err = t.matchFeeds(before, &after.Account, edit.Number)
+		err = t.matchFeeds(before, &after.Account, edit.Number, losses != h.Confirmed)
 		t.saveDirectoryRow(id, edit.Number, after.Account)
 		return err
 	})
@@ -124,16 +124,33 @@ var managedFeed = regexp.MustCompile(`^[^/]+/[^/]+@\d{16,}$`)
 // IsManagedFeed reports whether a name is the Feed of a Webhook. Such a position lasts as long as its Webhook.
 func IsManagedFeed(name string) bool { return managedFeed.MatchString(name) }
 
-// matchFeeds starts each new webhook of an account after the newest event, and forgets those that it no longer has.
-func (t *session) matchFeeds(before []Webhook, after *Account, number int64) error {
-	newest, err := column[int64](t, "SELECT max("+lastEventOfRoute+") FROM gateway_routes r")
+// feedStart returns the event after which a new webhook begins. That is the newest, unless the owner has yet to confirm the Directory
+// after a loss. The webhook may then be one that was lost, whose receiver awaits the ends of payments that were under way.
+func (t *session) feedStart(isUnconfirmed bool) (start int64, _ error) {
+	if !isUnconfirmed {
+		newest, err := column[int64](t, "SELECT max("+lastEventOfRoute+") FROM gateway_routes r")
+		return cmp.Or(newest...), err
+	}
+	routes, err := t.routes()
+	if err == nil {
+		err = loadStates(routes...)
+	}
+	for _, route := range routes {
+		start = max(start, route.state.EventAtLoss, route.state.PrunedEvent)
+	}
+	return start, err
+}
+
+// matchFeeds starts each new webhook of an account, and forgets those that it no longer has.
+func (t *session) matchFeeds(before []Webhook, after *Account, number int64, isUnconfirmed bool) error {
+	start, err := t.feedStart(isUnconfirmed)
 	if err != nil {
 		return err
 	}
 	for i := range after.Webhooks {
 		if w := &after.Webhooks[i]; w.Feed == "" {
 			w.Feed = fmt.Sprintf("%s/%s@%016d", after.Name, w.Name, number)
-			t.saveHooks([]*hook{{Name: w.Feed, Position: newest[0]}})
+			t.saveHooks([]*hook{{Name: w.Feed, Position: start}})
 		}
 	}
 	for _, old := range before {

@@ -23,6 +23,8 @@ type state struct {
 
 	// Losses rises when the route goes stale, and again when it is recovered.
 	Losses int64 `json:",omitzero"`
+	// EventAtLoss is what LastEvent was when it last went stale.
+	EventAtLoss int64 `json:",omitzero"`
 
 	Receipts receipts `json:",omitzero"`
 	Unspared unspared `json:",omitzero"`
@@ -178,6 +180,7 @@ func (t *session) saveState() {
 		t.state.Losses++
 	}
 	if t.state.Stale != "" && !t.state.wasStale {
+		t.state.EventAtLoss = t.state.LastEvent
 		t.fenceOff()
 	}
 	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.

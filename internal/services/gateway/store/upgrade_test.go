@@ -31,8 +31,16 @@ func load(location, name string, schema int) {
 	}
 	if old.IsPostgres {
 		if rows = strings.ReplaceAll(rows, "X'", `'\x`); strings.Contains(statements, "gateway_origin") {
-			rows += setOrigin
+			statements += setOrigin + ";"
 		}
+	}
+	if strings.Contains(rows, "gateway1_state") {
+		for statement := range strings.SplitSeq(statements, ";") {
+			if !sharedTables.MatchString(statement) {
+				statements += (&Store{number: 1}).rename(statement) + ";"
+			}
+		}
+		statements += "DELETE FROM gateway_routes;"
 	}
 	ok(old.Writer.Exec(old.Adapt(statements + rows)))
 }
@@ -43,7 +51,13 @@ var (
 		Ashgrove: protocol.End{ChainID: 7001, Token: common.HexToAddress("0x9d980AAE1B2173e242e6E8ED527463B2E1Bf7B56")},
 		Brindle:  protocol.End{ChainID: 7002, Token: common.HexToAddress("0x39BEfc69F7e0Bee2Ee7b0f41286C159E83C72dd0")},
 	}
-	labTreasury = common.HexToAddress("0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e")
+	labCedar = protocol.Route{Name: "cedar", Deployment: protocol.Deployment{
+		Ashgrove: labDeployment.Ashgrove, Brindle: protocol.End{ChainID: 7003, Token: common.HexToAddress("0xf1ccc98B91b7A4076E489d04C871Ee5328b7f478")},
+	}}
+	// labTreasuries are those of the first route, by schema.
+	labTreasuries  = map[int]common.Address{12: labTreasury, 13: common.HexToAddress("0xa35bfD661F093b2231D02F733b1BA6A7F094981c")}
+	labTreasury    = common.HexToAddress("0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e")
+	cedarsTreasury = common.HexToAddress("0xaC9C2aa18883bC56677aF877e978BB26a4a6E4F8")
 )
 
 func openLoaded(t *testing.T, location string) (*Store, error) {
@@ -88,6 +102,49 @@ func TestADatabaseOfSchema12OpensWhole(t *testing.T) {
 				f.is(errOf(f.GetByKey(t.Context(), "", key)), errCorrupt)
 			}
 		}
+	})
+}
+
+// The gateway of release 0.4.0 wrote the rows of two routes, gave these IDs, and was killed with an arrival on each.
+func TestADatabaseOfSchema13OpensWhole(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		ctx, location, first := t.Context(), fresh(), protocol.OnlyRoute(labDeployment)
+		load(location, "schema13.sql", 13)
+		f := &fixture{TB: t}
+		f.is(errOf(OpenRoute(ctx, location, first, testTreasury)), ErrForeign)
+		f.is(errOf(OpenRoute(ctx, location, labCedar, testTreasury)), ErrForeign)
+		f.is(errOf(OpenCurrent(ctx, location, first, labTreasuries[13])), ErrOlder) // Neither stranger has migrated it.
+
+		f.Store = ok(OpenRoute(ctx, location, first, labTreasuries[13]))
+		defer f.Close()
+		f.equal(len(ok(f.Events(ctx, 0, 100))), 9) // A route that nobody serves has been migrated too.
+		f.is(f.CheckWhole(ctx), nil)
+		cedar := &fixture{TB: t, Store: ok(f.Route(ctx, labCedar, cedarsTreasury))}
+		for _, want := range []struct {
+			on      *fixture
+			key, id string
+			dollars protocol.Amount
+			status  payments.Status
+		}{
+			{f, "pruned", "pay_981101248b7482f6bfb7558281374a54", 10, payments.Succeeded},
+			{f, "paid", "pay_c08a4c4664c56f586d78c2f5dd96a862", 20, payments.Succeeded},
+			{f, "sent", "pay_98573571fce29c1426f01c15aa80f76a", 30, payments.Sent},
+			{f, "fast", "pay_46b2c4d020df495db170c6c2e5c07125", 32, payments.Sent},
+			{f, "last", "pay_c2306735c6c8270cee59d7568b63a184", 40, payments.Queued},
+			{cedar, "paid on cedar", "pay_3f766fa7f79d74381392b22642900509", 21, payments.Succeeded},
+			{cedar, "sent on cedar", "pay_5c285c82c3812d8c446c4ca857e24919", 31, payments.Sent},
+			{cedar, "last on cedar", "pay_573a1438dc22b380ae81dfa83c8654f0", 41, payments.Queued},
+		} {
+			again := labRequest(want.key, want.dollars)
+			if want.key == "fast" {
+				again.Request.Speed, again.Request.FillFeeBps = payments.Fast, 5
+			}
+			got := want.on.accept(again)[0]
+			f.equal([]any{got.Err, got.IsRepeat, got.Payment.ID, got.Payment.Status}, []any{nil, true, want.id, want.status})
+		}
+		f.is(f.accept(labRequest("refused", 1))[0].Err, payments.InvalidRequest)
+		f.is(f.accept(labRequest("new", 1))[0].Err, nil)
+		f.equal([]string{ok(f.NeedsRecovery(ctx)), ok(cedar.NeedsRecovery(ctx))}, []string{"", ""})
 	})
 }
 
