@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"database/sql"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -27,11 +29,18 @@ func newHost(t *testing.T, server *pgconn.Config) *host {
 	network, address := pgconn.NetworkAddress(server.Host, server.Port)
 	go func() {
 		for near, err := h.Accept(); err == nil; near, err = h.Accept() {
-			h.connections.Add(1)
 			far := ok(net.Dial(network, address))
 			context.AfterFunc(t.Context(), func() { _, _ = near.Close(), far.Close() })
 			go h.forward(near, far)
-			go h.forward(far, near)
+			go func() {
+				// The driver asks to cancel a query that has timed out, on a connection of its own and at a time of its own.
+				const cancelRequest = 80877102
+				client := bufio.NewReader(near)
+				if head, err := client.Peek(8); err == nil && binary.BigEndian.Uint32(head[4:]) != cancelRequest {
+					h.connections.Add(1)
+				}
+				h.forward(far, client)
+			}()
 		}
 	}()
 	return h
