@@ -40,3 +40,13 @@ func TestTheWebAppSendsFastAndBetweenAnyTwoLedgers(t *testing.T) {
 	w.must(err)
 	w.playScene(t, "web/test/routes.ts", "fast and onward", "APP="+app, "CHROMIUM="+chromium)
 }
+
+func TestTheWebAppKeepsAPaymentBetweenItsLedgers(t *testing.T) {
+	chromium := findChromium(t)
+	w := start(t, withCedarAndAFiller())
+	for _, scene := range []string{"the other direction", "another last ledger", "back to an earlier form", "an equal payment on another route"} {
+		app, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(1), 0)
+		w.must(err)
+		w.playScenes("web/test/ledgers.ts", []string{scene}, "APP="+app, "CHROMIUM="+chromium)
+	}
+}

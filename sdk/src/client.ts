@@ -23,7 +23,7 @@ export type Config = {
   network?: Network
   /** A network of one route, in place of that. */
   deployment?: Deployment
-  /** The route that the client sends on. The default is the first. {@link onRoute} gives the client of another. */
+  /** The route that the client sends on. The default is the first, but a number of the window needs it named. {@link onRoute} gives the client of another. */
   route?: string
   /** The API's replicas, for quotes and for following transfers. Balances need none, nor does sending with both transports. */
   api?: string | readonly string[]
@@ -55,9 +55,6 @@ export type Payer = {
   nonces: Set<number>
   /** By the route's custodian. */
   allowances: Map<Address, Allowance>
-  /** It is true once no transaction of an earlier run is pending. One call at a time sees to that. */
-  isClear: boolean
-  clearing: Semaphore
 }
 
 /** One reply about a ledger's newest block, and the calls that got it. */
@@ -85,8 +82,8 @@ export type Trestle = {
   deployment: RouteIn
   /** The clients of all the network's routes, by name. */
   routes: ReadonlyMap<string, Trestle>
-  /** The route of each text that a call is sending, which no ledger shows yet. */
-  sending: Map<string, { route: string; calls: number }>
+  /** It is false for the first route, if the caller has not given its name. */
+  isRouteNamed: boolean
   api: Api
   sharedApi: SharedApi
   ledgers: Record<Direction, Ledger | undefined>
@@ -106,7 +103,7 @@ export function createTrestle(config: Config): Trestle {
   const nodes = nodesOf(config, network, own)
   const settings = { maxFee: BigInt(Math.round(maxFeeGwei * 1e9)), oneNode }
   // An account has one sequence of nonces on the home ledger, whatever route it pays on.
-  const [routes, sending, homePayers] = [new Map<string, Trestle>(), new Map(), new Map<Address, Payer>()]
+  const [routes, homePayers] = [new Map<string, Trestle>(), new Map<Address, Payer>()]
   for (const { name } of network.routes) {
     const [route, seen, home, far] = [routeIn(network, name), { minBlock: '' }, nodes.get(network.home), nodes.get(name)]
     const replicas = createApi(apiUrlsOf(route, api), seen, route)
@@ -115,9 +112,19 @@ export function createTrestle(config: Config): Trestle {
       payouts: far && openLedger(route, 'brindle', [far].flat(), { ...settings, payers: new Map() }),
     }
     const sharedApi = new SharedApi(replicas)
-    routes.set(name, { deployment: route, routes, sending, seen, api: replicas, sharedApi, ledgers, pollingInterval, maxHeadAge })
+    routes.set(name, {
+      deployment: route,
+      routes,
+      isRouteNamed: true,
+      seen,
+      api: replicas,
+      sharedApi,
+      ledgers,
+      pollingInterval,
+      maxHeadAge,
+    })
   }
-  return routes.get(own) as Trestle
+  return onRoute(routes.get(own) as Trestle, config.route)
 }
 
 function nodesOf(
@@ -135,7 +142,7 @@ function nodesOf(
 
 /** Returns the client of a route of the same network. No name means the first. */
 export function onRoute({ deployment, routes }: Trestle, name?: string): Trestle {
-  return routes.get(routeIn(deployment.network, name).name) as Trestle
+  return { ...(routes.get(routeIn(deployment.network, name).name) as Trestle), isRouteNamed: Boolean(name) }
 }
 
 type Settings = Pick<Ledger, 'maxFee' | 'payers'> & { oneNode: boolean }

@@ -56,6 +56,7 @@ export { apiUrlsOf, type Network, type Route, type RouteIn } from './model/netwo
 export { type Numbered, newSeries } from './model/numbered.ts'
 export { burn, deposit, type Order } from './model/order.ts'
 export { cleanReference, type Reference, referenceProblem, refOf } from './model/reference.ts'
+export { textOn } from './model/route.ts'
 export { defaultFillFeeBps, maxFillFeeBps } from './model/terms.ts'
 export { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type Used } from './model/used.ts'
 export type { Authorization } from './paying/authorization.ts'

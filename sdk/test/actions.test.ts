@@ -28,6 +28,7 @@ import { type Address, custom, type Hex, http, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { capWait, outlasts } from '../src/model/queue.ts'
 import { cleanReference, referenceProblem, twinsOf } from '../src/model/reference.ts'
+import { routeProblem } from '../src/model/route.ts'
 
 const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
 const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
@@ -65,6 +66,19 @@ test('it takes the same references for clean as the Go client does', () => {
     assert.ok(referenceProblem(text)?.includes(cause), `${referenceProblem(text)} does not say "${cause}"`)
   }
   for (const { text, twins: want } of twins) assert.deepEqual(twinsOf(text), want)
+})
+
+test('it gives a reference the same route as the Go client does', () => {
+  const vectors = JSON.parse(readFileSync(new URL('../../transfer/testdata/routes.json', import.meta.url), 'utf8'))
+  const network = { routes: vectors.routes.map((name: string) => ({ name })) }
+  for (const { text, series, route } of [...vectors.references, { series: newSeries('cedar'), route: 'cedar' }]) {
+    const reference = text ?? { series, number: 7 }
+    for (const named of [...vectors.routes, undefined]) {
+      const isAllowed = route ? route === (named ?? vectors.routes[0]) : named !== undefined
+      assert.equal(routeProblem(network, named, reference) === undefined, isAllowed, `${text ?? series} on ${named}`)
+    }
+    assert.equal(routeProblem({ routes: network.routes.slice(0, 1) }, undefined, reference), undefined)
+  }
 })
 
 test('it numbers references as the Go client does', () => {

@@ -84,7 +84,7 @@ async function fastDeposits() {
   const row = deposit({ to, amount: '31', reference: 'row from Go' })
   assert.equal((await send(brindle, { account, order: row })).tx, process.env.ROW)
 
-  const order = deposit({ to: stranger(), amount: '100', reference: 'fast', fast: true })
+  const order = deposit({ to: stranger(), amount: '100', reference: 'cedar:fast', fast: true })
   const filled = await pay(cedar, { account, order, spendable: true })
   assert.equal(creditOf(filled)?.amount, '99.95')
   assert.equal(await held(cedar, order.to), '99.95')
@@ -102,7 +102,7 @@ async function fastDeposits() {
   assert.deepEqual(termsOf(filled), termsOf(inGo as Transfer))
 
   const orders = ['10', '20'].map((amount) =>
-    deposit({ to: order.to, amount, reference: `fast ${amount}`, fast: true, fillFeeBps: 100 }),
+    deposit({ to: order.to, amount, reference: `cedar:fast ${amount}`, fast: true, fillFeeBps: 100 }),
   )
   await assert.rejects(sendBatch(cedar, { account, orders: [...orders, row] }), /share one speed/)
   const batch = await wait(cedar, { ...(await sendBatch(cedar, { account, orders })), of: { from: to, orders } })
@@ -118,6 +118,8 @@ async function fastDeposits() {
   assert.deepEqual([stage, (await getTransfer(brindle, { id })).fill?.outcome], ['repaid', 'repaid'])
 }
 
+const otherRoute = (owner: string) => ({ code: 'other_route', message: new RegExp(`belongs to the route ${owner}`) })
+
 async function oneTextOnOneRoute() {
   const [account, to] = [wallet(2), stranger()]
   const order = deposit({ to, amount: '5', reference: 'rent' })
@@ -126,32 +128,60 @@ async function oneTextOnOneRoute() {
     code: 'invalid_request',
     message: /signed for the route brindle/,
   })
-  const { source } = await pay(cedar, { account, order })
-  await assert.rejects(submit(brindle, { account, authorization }), conflict)
-  assert.equal((await submitBatch(brindle, { account, authorizations: [authorization] }))[0]?.error?.code, conflict.code)
-  const used = [{ reference: 'rent', state: 'paid', tx: source.hash, to, amount: '5', route: 'cedar' }]
-  const homeOnly = createTrestle({ network, api, ashgrove: nodes.ashgrove })
-  await assert.rejects(send(homeOnly, { account, order }), { ...conflict, used })
-  await assert.rejects(authorize(brindle, { account, order }), conflict)
-  const asked = { direction: 'deposits', from: account.address, references: ['rent', 'moved'] } as const
-  await cancel(cedar, { account, direction: 'deposits', references: ['moved'] })
-  assert.deepEqual((await lookUp(brindle, asked)).states, ['paid', 'unused'])
-  const both = [
-    send(brindle, { account, order: { ...order, reference: 'moved' } }),
-    send(cedar, { account, order: { ...order, reference: 'beside it' } }),
+  const misplaced = [
+    [cedar, 'rent', otherRoute('brindle')],
+    [cedar, { series: 'invoices', number: 7 }, otherRoute('brindle')],
+    [brindle, 'cedar:rent', otherRoute('cedar')],
+    [brindle, { series: 'cedar.invoices', number: 7 }, otherRoute('cedar')],
+    [brindle, { series: 'default', number: 7 }, { code: 'other_route', message: /name the route/ }],
+  ] as const
+  for (const [client, reference, refusal] of misplaced) {
+    const order = deposit({ to, amount: '5', ...(typeof reference === 'string' ? { reference } : { numbered: reference }) })
+    for (const action of [send, authorize]) await assert.rejects(action(client, { account, order }), refusal)
+    await assert.rejects(sendBatch(client, { account, orders: [order] }), refusal)
+    await assert.rejects(lookUp(client, { direction: 'deposits', from: account.address, references: [reference] }), refusal)
+  }
+  await assert.rejects(cancel(cedar, { account, direction: 'deposits', references: ['rent'] }), otherRoute('brindle'))
+  await assert.rejects(send(cedar, { account, order }), otherRoute('brindle'))
+  const sent = [
+    submit(brindle, { account, authorization }),
+    send(cedar, { account, order: { ...order, reference: 'cedar:rent' } }),
+    send(onRoute(cedar, 'brindle'), { account, order: deposit({ to, amount: '5', numbered: { series: 'default', number: 7 } }) }),
   ]
   assert.deepEqual(
-    (await Promise.all(both)).map(({ repeat }) => repeat),
-    [false, false],
+    (await Promise.all(sent)).map(({ repeat }) => repeat),
+    [false, false, false],
   )
+  await paidByAnEarlierRelease()
+}
+
+/** A client of cedar alone takes a plain text, as every client of release 0.4.0 did. */
+async function paidByAnEarlierRelease() {
+  const [account, to] = [wallet(2), stranger()]
+  const earlier = createTrestle({ deployment: cedar.deployment, api: `${api}/routes/cedar`, ashgrove: nodes.ashgrove })
+  const order = deposit({ to, amount: '5', reference: 'wage' })
+  const { source } = await pay(earlier, { account, order })
+  assert.equal((await send(cedar, { account, order })).tx, source.hash)
+  await assert.rejects(send(cedar, { account, order: { ...order, reference: 'cedar:wage' } }), conflict)
+  const used = [{ reference: 'wage', state: 'paid', tx: source.hash, to, amount: '5', route: 'cedar' }]
+  await assert.rejects(send(createTrestle({ network, api, ashgrove: nodes.ashgrove }), { account, order }), { ...conflict, used })
+  const references = ['wage', 'unpaid']
+  assert.deepEqual((await lookUp(brindle, { direction: 'deposits', from: account.address, references })).states, [
+    'paid',
+    'unused',
+  ])
+
+  const unsent = await authorize(earlier, { account, order: { ...order, reference: 'unsent' } })
+  await assert.rejects(submit(cedar, { account, authorization: unsent }), otherRoute('brindle'))
+  assert.equal((await submitBatch(cedar, { account, authorizations: [unsent] }))[0]?.error?.code, 'other_route')
 }
 
 async function onwardTransfers() {
   const [account, to] = [wallet(4), stranger()]
-  await pay(cedar, { account, order: deposit({ to: account.address, amount: '50', reference: 'funds' }) })
-  const order = burn({ to, amount: '7', reference: 'onward', onward: 'brindle' })
+  await pay(cedar, { account, order: deposit({ to: account.address, amount: '50', reference: 'cedar:funds' }) })
+  const order = burn({ to, amount: '7', reference: 'cedar:onward', onward: 'brindle' })
   assert.ok((await quote(cedar, order)).onward?.fits)
-  const orders = ['1', '2'].map((amount) => ({ ...order, amount, reference: `onward ${amount}` }))
+  const orders = ['1', '2'].map((amount) => ({ ...order, amount, reference: `cedar:onward ${amount}` }))
   const sent = await sendBatch(cedar, { account, orders })
   const arrived = await pay(cedar, { account, order })
   assert.deepEqual([arrived.stage, arrived.to, creditOf(arrived)?.tx.ledger_name], ['arrived', 'brindle', 'brindle'])
@@ -161,19 +191,24 @@ async function onwardTransfers() {
   assert.equal((await send(cedar, { account, order })).tx, arrived.source.hash)
   const plain = { ...order, onward: undefined }
   await assert.rejects(send(cedar, { account, order: plain }), conflict)
-  await assert.rejects(send(brindle, { account, order: plain }), { ...conflict, message: /on the route cedar/ })
+  await assert.rejects(send(brindle, { account, order: plain }), otherRoute('cedar'))
 
   const dead = custom({ request: () => Promise.reject(new Error('down')) }, { retryCount: 0 })
-  const halfBlind = createTrestle({ network, route: 'cedar', api, nodes: { ...nodes, brindle: dead } })
-  const leaving = { ...plain, reference: 'while brindle is down' }
-  await assert.rejects(send(halfBlind, { account, order: leaving }), { code: 'cannot_tell', message: /thisRouteOnly/ })
-  await send(halfBlind, { account, order: { ...leaving, thisRouteOnly: true } })
+  await send(createTrestle({ network, route: 'cedar', api, nodes: { ...nodes, brindle: dead } }), {
+    account,
+    order: { ...plain, reference: 'cedar:while brindle is down' },
+  })
+  await pay(brindle, { account, order: deposit({ to: account.address, amount: '7', reference: 'to burn' }) })
+  await send(createTrestle({ network, api, nodes: { ...nodes, cedar: dead } }), {
+    account,
+    order: { ...plain, reference: 'while cedar is down' },
+  })
 }
 
 async function signedOrders() {
   const [customer, sponsor, feeTo] = [wallet(5), wallet(6), stranger()]
   const of = (order: Parameters<typeof authorize>[1]['order']) => authorize(cedar, { account: customer, order })
-  const order = deposit({ to: customer.address, amount: '12', reference: 'with a fee', fast: true, fee: '0.25', feeTo })
+  const order = deposit({ to: customer.address, amount: '12', reference: 'cedar:with a fee', fast: true, fee: '0.25', feeTo })
   await assert.rejects(send(cedar, { account: customer, order }), /Use authorize/)
   const [outcome] = await submitBatch(cedar, { account: sponsor, authorizations: [await of(order)] })
   const [paid] = await wait(cedar, { tx: outcome?.sent?.tx ?? assert.fail(outcome?.error), spendable: true })
@@ -181,7 +216,7 @@ async function signedOrders() {
   assert.equal((await balance(cedar, { direction: 'deposits', address: feeTo })).amount, '0.25')
 
   const terms = { onward: 'brindle', refundTo: stranger(), fee: '0.1', feeTo, submitter: sponsor.address }
-  const authorization = await of(burn({ to: stranger(), amount: '3', reference: 'signed onward', ...terms }))
+  const authorization = await of(burn({ to: stranger(), amount: '3', reference: 'cedar:signed onward', ...terms }))
   await assert.rejects(submit(cedar, { account: wallet(3), authorization }), /NotSubmitter/)
   const [arrived] = await wait(cedar, await submit(cedar, { account: sponsor, authorization }))
   assert.deepEqual([arrived?.stage, arrived?.refund_to?.toLowerCase()], ['arrived', terms.refundTo.toLowerCase()])
@@ -207,48 +242,13 @@ async function throughTheGateway() {
     ],
   )
 
-  await pay(cedar, { account, order: deposit({ to: account.address, amount: '5.25', reference: 'to send on' }) })
+  await pay(cedar, { account, order: deposit({ to: account.address, amount: '5.25', reference: 'cedar:to send on' }) })
   const [numbered, feeTo] = [{ series: 'window', number: 1 }, (await gateway.account()).treasury as Address]
   const onward = burn({ to: stranger(), amount: '5', numbered, onward: 'brindle', fee: '0.25', feeTo })
   const packed = gatewayOrder(await authorize(cedar, { account, order: onward }))
   const arrived = await gateway.wait((await gateway.create({ idempotency_key: 'onward', order: packed })).id)
   assert.deepEqual([packed.form, arrived.status, arrived.onward, arrived.fee_paid], ['packed', 'succeeded', 'brindle', '0.25'])
   assert.equal(await held(brindle, onward.to), '5')
-}
-
-/** A run dies with its deposit in the mempool, and the next sends the same text on another route. */
-async function pendingOnAnotherRoute() {
-  const [account, order] = [wallet(2), deposit({ to: stranger(), amount: '6', reference: 'left pending' })]
-  const upToItsTransaction = (route: string) => {
-    const { promise, resolve } = withResolver()
-    const real = nodes.ashgrove({})
-    const request = (call: Call) => real.request(call).finally(() => call.method === 'eth_sendRawTransaction' && resolve())
-    return {
-      hasSent: promise,
-      client: createTrestle({ network, route, api, nodes: { ...nodes, ashgrove: custom({ request }) } }),
-    }
-  }
-  const [first, second, death] = [upToItsTransaction('cedar'), upToItsTransaction('brindle'), new AbortController()]
-  await control('/halt', true)
-  const dying = assert.rejects(send(first.client, { account, order, signal: death.signal }), { code: 'unconfirmed' })
-  await first.hasSent
-  await assert.rejects(send(onRoute(first.client), { account, order }), /Another call is sending .* on the route cedar/)
-  death.abort()
-  await dying
-  const retry = assert.rejects(send(second.client, { account, order }), /on the route cedar/)
-  await second.hasSent
-  await control('/halt', false)
-  await retry
-  const asked = { direction: 'deposits', from: account.address, references: ['left pending'], thisRouteOnly: true } as const
-  assert.deepEqual((await lookUp(brindle, asked)).states, ['unused'])
-}
-
-function withResolver(): { promise: Promise<void>; resolve(): void } {
-  let resolve = () => {}
-  const promise = new Promise<void>((done) => {
-    resolve = done
-  })
-  return { promise, resolve }
 }
 
 await play({
@@ -277,12 +277,11 @@ await play({
       results.every(({ status }) => status === 'fulfilled'),
       inspect(results, { depth: 4 }),
     )
-    await pendingOnAnotherRoute()
   },
 
   async 'retired route'() {
     const [account, to] = [wallet(1), stranger()]
-    const order = deposit({ to, amount: '2', reference: 'too late' })
+    const order = deposit({ to, amount: '2', reference: 'cedar:too late' })
     for (const action of [send, authorize]) {
       await assert.rejects(action(cedar, { account, order }), { code: 'route_retired', message: /The route cedar is retired/ })
     }
@@ -291,6 +290,9 @@ await play({
     await until(async () => (await quote(cedar, order)).closed)
     const withoutHome = createTrestle({ network, api, brindle: nodes.brindle })
     await assert.rejects(send(withoutHome, { account, order: onward }), { code: 'cannot_go_on', message: /closed to deposits/ })
-    assert.equal((await send(cedar, { account: wallet(4), order: { ...onward, onward: undefined } })).repeat, false)
+    assert.equal(
+      (await send(cedar, { account: wallet(4), order: { ...onward, onward: undefined, reference: 'cedar:out' } })).repeat,
+      false,
+    )
   },
 })

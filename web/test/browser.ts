@@ -16,6 +16,8 @@ context.setDefaultTimeout(60_000)
 
 export const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor()
 export const click = (page: Page, name: string) => page.getByRole('button', { name }).click()
+export const choose = (page: Page, label: string, name: string) =>
+  page.getByLabel(label, { exact: true }).selectOption({ label: name })
 
 export const openPayments = (page: Page) => page.getByRole('region', { name: 'Open payments' })
 

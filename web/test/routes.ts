@@ -5,9 +5,8 @@ import type { Page } from 'playwright-core'
 import { getAddress } from 'viem'
 import { play } from '../../sdk/test/network.ts'
 import { checkAccessible } from './accessible.ts'
-import { browser, click, connect, friend, openTab, see, send, sent, visitor } from './browser.ts'
+import { browser, choose, click, connect, friend, openTab, see, send, sent, visitor } from './browser.ts'
 
-const choose = (page: Page, label: string, name: string) => page.getByLabel(label, { exact: true }).selectOption({ label: name })
 const fact = (page: Page, label: string) => page.locator('dt', { hasText: new RegExp(`^${label}$`) }).locator('+ dd')
 
 /** Opens a transfer's page, with some of what the API says of it replaced. */

@@ -25,13 +25,13 @@ export async function insist(record, action, client, call) {
 
 /** An order as the SDK takes it. */
 export function sdkOrder(order, more) {
-  const terms = { to: order.recipient, amount: dollars(order.amount), reference: order.recipient, ...more }
-  return order.from === HOME ? deposit({ ...terms, fast: order.isFast }) : burn({ ...terms, onward: onwardOf(order), thisRouteOnly: true })
+  const terms = { to: order.recipient, amount: dollars(order.amount), reference: `${order.route}:${order.recipient}`, ...more }
+  return order.from === HOME ? deposit({ ...terms, fast: order.isFast }) : burn({ ...terms, onward: onwardOf(order) })
 }
 
 /** Deposits 5,000 dollars for each address on a route. */
 export function fund({ sdk }, account, route, addresses) {
-  const orderOf = (to) => deposit({ to, amount: '5000', reference: `funds for ${to} on ${route}` })
+  const orderOf = (to) => deposit({ to, amount: '5000', reference: `${route}:funds for ${to}` })
   return Promise.all(addresses.map((to) => pay(sdk[route], { account, order: orderOf(to), final: true, signal: patiently() })))
 }
 

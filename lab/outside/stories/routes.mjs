@@ -47,7 +47,7 @@ async function counterfeit({ network, faults, record, sdk, tokens, wallets }) {
     const [order, before] = [{ token: tokens.dune, holder: account.address, slots, amount: amount * UNIT, key: 'once' }, await balanceOn(HOME)]
     await network.control(await network.leader('dune'), '/counterfeit', order, 30_000)
     await eventually('the counterfeit', async () => (await balanceOn('dune')) > amount * UNIT)
-    await insist(record, send, sdk.dune, { account, order: burn({ to: account.address, amount: String(amount), reference: 'counterfeit' }) })
+    await insist(record, send, sdk.dune, { account, order: burn({ to: account.address, amount: String(amount), reference: 'dune:counterfeit' }) })
     await eventually("the counterfeit's release", async () => (await balanceOn(HOME)) > before)
   })
   await seconds(15)

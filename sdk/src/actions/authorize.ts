@@ -7,12 +7,12 @@ import { type Order, totalOf, validate } from '../model/order.ts'
 import { isFull, lastChainOf } from '../model/terms.ts'
 import { admit } from '../paying/admit.ts'
 import { type Authorization, suitsPacking, typedOrder } from '../paying/authorization.ts'
-import { refuseIfPaidElsewhere } from '../paying/elsewhere.ts'
 import { fundsOf, needsAllowance } from '../paying/funds.ts'
 import { resultOf } from '../paying/instant.ts'
 import { admitOnward } from '../paying/onward.ts'
 import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
+import { admitRoute } from '../paying/routes.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { featuresOf } from '../reading/features.ts'
 import { type Head, refuse } from '../reading/head.ts'
@@ -57,7 +57,7 @@ export const authorize = reading(
       await resultOf(trestle, lookup, { minBlock }) // It throws if the reference has paid something else.
       return { ...authorization, validBefore: 0 }
     }
-    await refuseIfPaidElsewhere(trestle, lookup, head)
+    await admitRoute(trestle, lookup, head)
     await admit(trestle, lookup, head)
     await admitOnward(trestle, lookup, head)
     const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)

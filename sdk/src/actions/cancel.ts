@@ -4,13 +4,12 @@ import { referencesAbi } from '../generated/abi.ts'
 import { remember } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
 import { RefusedError, UnconfirmedError } from '../model/errors.ts'
-import type { Order } from '../model/order.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
-import { withElsewhere } from '../paying/elsewhere.ts'
 import { spareGasOf } from '../paying/groups.ts'
 import { withInstant } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { isFinal, refuseUnclean } from '../paying/paid.ts'
+import { withRoutes } from '../paying/routes.ts'
 import { readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { batchesOf, type Use, usesOf } from '../reading/uses.ts'
@@ -26,17 +25,15 @@ import type { States } from './look-up.ts'
 /** The most references that one call cancels. They may take several transactions. */
 export const maxCancel = 150
 
-export type CancelParameters = SenderOptions & { direction: Direction; references: readonly Reference[] } & Pick<
-    Order,
-    'thisRouteOnly'
-  >
+export type CancelParameters = SenderOptions & { direction: Direction; references: readonly Reference[] }
 
 /**
  * Uses up those of the account's references that are unused, and waits until each one's cancellation or payment is final. One
- * that it reports as `cancelled` will never be paid on this route. It is idempotent, and works while the bridge is paused.
+ * that it reports as `cancelled` will never be paid. Another route's is used up here too, and the error then names that route.
+ * It is idempotent, and works while the bridge is paused.
  */
 export const cancel = sending(
-  async (trestle: Trestle, { direction, references, thisRouteOnly, ...options }: CancelParameters): Promise<States> => {
+  async (trestle: Trestle, { direction, references, ...options }: CancelParameters): Promise<States> => {
     if (references.length > maxCancel)
       throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)
     references.forEach(validateReference)
@@ -45,14 +42,15 @@ export const cancel = sending(
     // This comes last, so that a cancellation is sent even while Brindle is out of reach.
     try {
       const states = await withInstant(trestle, source, uses, options)
-      if (thisRouteOnly || trestle.routes.size === 1) return { states, asOf }
-      return { states: await withElsewhere(trestle, source, uses, states, await readHead(trestle, source, options)), asOf }
+      return { states: await withRoutes(trestle, source, uses, states, () => readHead(trestle, source, options)), asOf }
     } catch (cause) {
       if (cause instanceof RefusedError && cause.code === 'invalid_config') {
         // No repeat by this client gets any further.
         throw new RefusedError(`No further deposit can use the references. ${cause.message}`, { code: cause.code, cause })
       }
-      throw cause instanceof UnconfirmedError ? cause : new UnconfirmedError(cause)
+      throw cause instanceof UnconfirmedError || (cause instanceof RefusedError && cause.code === 'other_route')
+        ? cause
+        : new UnconfirmedError(cause)
     }
   },
 )

@@ -5,26 +5,24 @@ import { mintAbi } from '../generated/abi.ts'
 import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
 import { type Numbered, windowSeries } from '../model/numbered.ts'
-import type { Order } from '../model/order.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
-import { withElsewhere } from '../paying/elsewhere.ts'
 import { withInstant } from '../paying/instant.ts'
 import { refuseUnclean } from '../paying/paid.ts'
+import { withRoutes } from '../paying/routes.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
 import { type ReferenceState, usesOf } from '../reading/uses.ts'
 import { reading } from './abortable.ts'
 
-export type LookUpParameters = Abortable &
-  ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] } & Pick<Order, 'thisRouteOnly'>
+export type LookUpParameters = Abortable & ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] }
 
 /** The state of each reference that was asked about, in order. */
 export type States = { states: ReferenceState[]; asOf: AsOf }
 
-/** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. A text is also `paid` if another route has paid it. */
+/** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. It refuses another route's that is not paid. */
 export const lookUp = reading(
-  async (trestle: Trestle, { direction, from, references, thisRouteOnly, ...options }: LookUpParameters): Promise<States> => {
+  async (trestle: Trestle, { direction, from, references, ...options }: LookUpParameters): Promise<States> => {
     references.forEach(validateReference)
     const source = sourceOf(trestle, direction)
     const head = await readHead(trestle, source, options)
@@ -37,7 +35,7 @@ export const lookUp = reading(
     )
     refuseUnclean(uses, head)
     const states = await withInstant(trestle, source, uses, options)
-    return { states: thisRouteOnly ? states : await withElsewhere(trestle, source, uses, states, head), asOf: head.asOf }
+    return { states: await withRoutes(trestle, source, uses, states, async () => head), asOf: head.asOf }
   },
 )
 

@@ -8,6 +8,7 @@ import { type Carrier, carrierOf, maxSignatureBytes } from '../paying/carriers.t
 import { resultOf } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
+import { forSigned } from '../paying/routes.ts'
 import { type Item, SponsoredOrders } from '../paying/sponsored.ts'
 import { readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
@@ -111,7 +112,7 @@ async function outcomeOf(
 ): Promise<Outcome> {
   try {
     if (!isUsed) throw error ?? failure
-    const sent = await resultOf(trestle, lookup, options, attempts)
+    const sent = await resultOf(forSigned(trestle), lookup, options, attempts)
     remember(trestle.seen, sent.minBlock)
     return { sent }
   } catch (cause) {

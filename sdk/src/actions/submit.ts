@@ -2,6 +2,7 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale, validateAuthorization } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
+import { forSigned } from '../paying/routes.ts'
 import { checkChain, repairMarkOf } from '../reading/ledger.ts'
 import { addressOf } from '../transactions/account.ts'
 import { sending } from './abortable.ts'
@@ -20,7 +21,7 @@ export const submit = sending(async (trestle: Trestle, { authorization, ...payer
   const { order, from } = authorization
   const lookup = new PaymentLookup(sourceOf(trestle, order.direction), from, [order])
   await checkChain(lookup.source)
-  return sendOnce(trestle, { ...payer, isSponsored: true }, lookup, async ({ head, endpoint }) => {
+  return sendOnce(forSigned(trestle), { ...payer, isSponsored: true }, lookup, async ({ head, endpoint }) => {
     refuseIfStale(authorization, endpoint, await repairMarkOf(lookup.source, head), head)
     await refuseIfForgedAs(addressOf(payer.account), trestle.deployment, authorization)
     return callOf(trestle.deployment, authorization)

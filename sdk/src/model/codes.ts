@@ -7,6 +7,7 @@ export const errorCodes = [
   'wrong_chain', // The wallet or node is on another chain
   'declined', // The user said no in the wallet
   'unclean_reference', // The reference is not in its clean form, as with an invisible character or a space at its end
+  'other_route', // The reference belongs to another route, where a retry must go, or is a number that needs its route to be named
   'amount_out_of_range', // The amount is below the smallest transfer or above the largest
   'insufficient_balance', // The sender has too few dollars or backed tokens
   'insufficient_allowance', // The sender must approve the Vault or the mint before it can sign an order

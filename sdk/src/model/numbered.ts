@@ -1,6 +1,7 @@
 // Numbered references. The rules are those of the Go package `transfer`, and both are tested against
 // transfer/testdata/numbered.json.
-import { type Hash, stringToHex, toHex } from 'viem'
+import { type Hash, stringToBytes, stringToHex, toHex } from 'viem'
+import { RefusedError } from './errors.ts'
 
 /** A number in one of its sender's series. It never equals a text, and costs far less gas when numbers are used in order. */
 export type Numbered = {
@@ -9,6 +10,8 @@ export type Numbered = {
   number: number
 }
 
+/** The series that a command or a URL means by a number alone. */
+export const defaultSeries = 'default'
 /** The series that Brindle keeps beside an account's balance. A sponsor sends its burns at the least gas. */
 export const windowSeries = 'window'
 /** A number of the window may be this far above the highest that was used, and expires once it is this far below. */
@@ -19,9 +22,21 @@ const marker = '0xff54726573746c65'
 const windowPrefix = `${marker}${'00'.repeat(18)}` as const
 const seriesForm = /^(0x[0-9a-fA-F]{36}|(?!0x)[\w.-]{1,18})$/
 
-/** Returns a series that nobody has used. Take one whenever your counter may have gone back, as after a restore. */
-export function newSeries(): string {
-  return toHex(crypto.getRandomValues(new Uint8Array(18)))
+/** Enough of a series' 18 bytes to tell it from its sender's others. */
+const leastRandomBytes = 5
+
+/**
+ * Returns a series that nobody has used. Take one whenever your counter may have gone back, as after a restore. It belongs to the
+ * route that you name, or else to the first.
+ */
+export function newSeries(route?: string): string {
+  const series = crypto.getRandomValues(new Uint8Array(18))
+  const start = stringToBytes(route ? `${route.toLowerCase()}.` : '')
+  if (start.length > series.length - leastRandomBytes) {
+    throw new RefusedError(`The name ${route} leaves no room for a random series. Use texts, or the series default.`)
+  }
+  series.set(start)
+  return toHex(series)
 }
 
 /** Says why something is not a numbered reference, or returns nothing if it is one. */

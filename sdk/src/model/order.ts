@@ -10,7 +10,10 @@ import { lifetimeOf, payeesOf, type Terms, validateExtras } from './terms.ts'
 /** One payment across the bridge. It is plain JSON. */
 export type Order = Terms & {
   to: Address
-  /** Your name for the payment. It is the idempotency key for its sender and direction. The ledger sees only its hash. */
+  /**
+   * Your name for the payment. It is the idempotency key for its sender and direction. The ledger sees only its hash. On any route but
+   * the first, it begins with the route's name and a colon.
+   */
   reference?: string
   /** A numbered reference, in place of that text. */
   numbered?: Numbered
@@ -19,8 +22,6 @@ export type Order = Terms & {
    * been repaired may refuse the order as one that has arrived already. A retry must give the same time.
    */
   newSince?: string
-  /** Your word that the text was never sent on another route, so that no other is asked. */
-  thisRouteOnly?: boolean
 }
 
 type Named = { reference: string } | { numbered: Numbered }

@@ -18,6 +18,7 @@ import { refsPerRequest, unanswered } from '../reading/shared-api.ts'
 import { paidUsesOf, type ReferenceState, type Use } from '../reading/uses.ts'
 import type { Attempts } from '../transactions/job.ts'
 import { type PaymentLookup, paymentsOf, type Sent, type Told, tellPayment } from './paid.ts'
+import { withRoutes } from './routes.ts'
 
 type Text = { from: Address; reference: string }
 type Options = ReadOptions & Abortable
@@ -63,15 +64,17 @@ export async function withInstant(
   return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state))
 }
 
-/** Is the lookup's `result`, but calls no deposit's text cancelled which Brindle has paid. */
+/** Is the lookup's `result`, but calls no reference cancelled which has been paid in another way, or is another route's. */
 export async function resultOf(trestle: Trestle, lookup: PaymentLookup, options: Options, attempts?: Attempts): Promise<Sent> {
   try {
     return lookup.result(attempts)
   } catch (error) {
     const [{ source, from }, used] = [lookup, error instanceof ReferenceUsedError ? error.used : []]
-    const cancelled = used.flatMap(({ reference, state }) => (state === 'cancelled' ? { from, reference, state } : []))
-    if ((await withInstant(trestle, source, cancelled, options)).every((state) => state === 'cancelled')) throw error
-    throw new RefusedError('No deposit can use the reference, but an instant payment has paid it.')
+    const ended = used.flatMap(({ reference, state }) => (state === 'paid' ? [] : { from, reference, state }))
+    const head = () => readHead(trestle, source, options)
+    const states = await withRoutes(trestle, source, ended, await withInstant(trestle, source, ended, options), head)
+    if (!states.includes('paid')) throw error
+    throw new RefusedError('The reference is cancelled here, but an instant payment or another route has paid it.')
   }
 }
 

@@ -12,12 +12,12 @@ import type { Attempts, Job, Step } from '../transactions/job.ts'
 import { transact } from '../transactions/transact.ts'
 import { allowanceOf, inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.ts'
 import { admit } from './admit.ts'
-import { holdingTexts, outlastEarlierRun, refuseIfPaidElsewhere } from './elsewhere.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
 import { resultOf } from './instant.ts'
 import { admitOnward } from './onward.ts'
 import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
+import { admitRoute } from './routes.ts'
 
 /** Who pays for the gas. */
 export type SenderOptions = Abortable & ReadOptions & { account: Signer }
@@ -40,7 +40,7 @@ export async function sendOnce(
     check: (head) => lookup.check(head),
     async next(head) {
       const status = await statusOf(source, head)
-      await refuseIfPaidElsewhere(trestle, lookup, head)
+      await admitRoute(trestle, lookup, head)
       if (admittedIn !== status.epoch) {
         await admit(trestle, lookup, head, options.isSponsored)
         if (!options.isSponsored) await admitOnward(trestle, lookup, head)
@@ -57,7 +57,6 @@ export async function sendOnce(
     },
   }
   const sendAs = async (payer: Payer): Promise<Attempts> => {
-    if (!options.isSponsored) await outlastEarlierRun(trestle, lookup, account, payer, options)
     const head = await readHead(trestle, source, options)
     // A call that has waited for no other goes on with what it has read.
     const start = () => (payer.isShared ? undefined : head)
@@ -69,7 +68,7 @@ export async function sendOnce(
     const read = async () => (await fundsOf(source, from, start() ?? (await readHead(trestle, source, options)))).allowance
     return unconfirmedIfAborted(allowanceOf(payer, source).spend({ ...options, amount: totalOf(orders), read }, run), options)
   }
-  const attempts = await holdingTexts(trestle, lookup, () => withPayer(source, addressOf(account), sendAs))
+  const attempts = await withPayer(source, addressOf(account), sendAs)
   const sent = await resultOf(trestle, lookup, options, attempts)
   remember(trestle.seen, sent.minBlock)
   return sent

@@ -156,7 +156,7 @@ export type Told = { used: Used; sentence: string }
 type Named = Pick<Use, 'reference' | 'twin'>
 
 const subjectOf = ({ reference, twin }: Named): string =>
-  `The reference ${twin ? `${spell(twin)}, an unclean form of ${spell(reference)},` : spell(reference)}`
+  `The reference ${twin ? `${spell(twin)}, ${referenceProblem(twin) ? 'an unclean' : 'another'} form of ${spell(reference)},` : spell(reference)}`
 
 export function tellPayment(
   use: Named,

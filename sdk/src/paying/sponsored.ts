@@ -16,10 +16,10 @@ import { contested } from '../transactions/transact.ts'
 import { admitAtSource, arrivalOf } from './admit.ts'
 import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale, typedOrder } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
-import { refuseIfPaidElsewhere } from './elsewhere.ts'
 import { admitBurn, readIssuance } from './issuer.ts'
 import { admitOwnAddress } from './own.ts'
 import type { PaymentLookup } from './paid.ts'
+import { admitRoute, forSigned } from './routes.ts'
 
 /** An order is open until its reference is used, or it has an error. */
 export type Item = {
@@ -82,7 +82,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
       admitAtSource(source, { ...status, ...features }, authorization.order, head)
       admitBurn(issuance, authorization.from, head)
     })
-    await this.#sift(({ lookup }) => refuseIfPaidElsewhere(trestle, lookup, head))
+    await this.#sift(({ lookup }) => admitRoute(forSigned(trestle), lookup, head))
     if (this.#open.length === 0) return undefined
 
     const passes = await this.#carrier.wouldPass(setting, signedOf(this.#open))

@@ -6,6 +6,7 @@ import { mintAbi, referencesAbi } from '../generated/abi.ts'
 import { isNumbered, numberOf, windowSize } from '../model/numbered.ts'
 import type { Payment } from '../model/payment.ts'
 import { type Reference, refOf, twinsOf } from '../model/reference.ts'
+import { routeTwinsOf } from '../model/route.ts'
 import { checkAncestor } from './branch.ts'
 import { type Head, readOnce, readTogether } from './head.ts'
 import { finalBlock, statusOf } from './ledger.ts'
@@ -23,7 +24,7 @@ export type Question = { from: Address; reference: Reference }
 export type Use = Question & {
   state: ReferenceState
   ref: Hash
-  /** The unclean spelling under which a text was paid. `ref` is then that spelling's. */
+  /** The other spelling under which a text was paid: an unclean one, or one with or without its route's name. `ref` is then that spelling's. */
   twin?: string
   /** Where the search for its payment begins. */
   searchFrom: bigint
@@ -44,21 +45,21 @@ const refsPerSharedCall = 64
 /** How many blocks back a node is sure to have state. Most keep 128. */
 const keptStates = 64n
 
-function spellingsOf({ from, reference }: Question): Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>[] {
-  const twins = typeof reference === 'string' ? twinsOf(reference) : []
+function spellingsOf({ route }: Ledger, { from, reference }: Question): Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>[] {
+  const twins = typeof reference === 'string' ? [...twinsOf(reference), ...routeTwinsOf(route, reference)] : []
   return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
 }
 
 /** Asks only the permanent contract, if the deployment names it, so a route that has moved since is no obstacle. */
 export async function areAllUnused(ledger: Ledger, questions: readonly Question[], head: Head): Promise<boolean> {
-  const asked = questions.flatMap(spellingsOf)
+  const asked = questions.flatMap((question) => spellingsOf(ledger, question))
   const records = await readRecords(ledger, asked, head, ledger.references)
   return asked.every(({ from, ref }) => records.get(from + ref)?.state === 0)
 }
 
 /** Returns a use for each question, in order. */
 export async function usesOf(ledger: Ledger, questions: readonly Question[], head: Head): Promise<Use[]> {
-  const spelled = questions.map(spellingsOf)
+  const spelled = questions.map((question) => spellingsOf(ledger, question))
   const records = await readRecords(ledger, spelled.flat(), head)
   // SECURITY: one hash in a call lets all of its texts through, and a text can be cancelled though an old batch has paid it.
   // So unless all of a sender's texts are unused, each is checked against the old batches, whatever the node says of it.

@@ -17,8 +17,6 @@ export async function withPayer<T>(ledger: Ledger, account: Address, call: (paye
     turns: new Semaphore(maxInFlight),
     nonces: new Set(),
     allowances: new Map(),
-    isClear: false,
-    clearing: new Semaphore(1),
   }
   ledger.payers.set(address, payer)
   if (++payer.calls > 1) payer.isShared = true

@@ -9,7 +9,7 @@ import { choicesOf, filterOf, useTransfers } from '../explorer/query.ts'
 import { TransferTable } from '../explorer/table.tsx'
 import { isHash, linkFor, searchLink } from '../links.ts'
 import { Await, Empty, Heading, Notice, Pruned, UpTo } from '../parts/states.tsx'
-import { asGenerated } from '../send/drafts.ts'
+import { asGenerated } from '../send/reference.ts'
 import { nameStray } from '../stray.ts'
 import { Visit } from '../visit.ts'
 

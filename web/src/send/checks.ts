@@ -3,10 +3,21 @@ import { type Direction, describe, quote, RefusedError, type Schemas, shareOf, t
 import { type Hex, parseAbi } from 'viem'
 import { readContract } from 'viem/actions'
 import { api, type Site } from '../data.ts'
-import { dollars, labelOfLedger, lastNameOf, routes, sourceName, tokenNames } from '../format.ts'
+import { dollars, labelOfLedger, lastName, lastNameOf, routes, sourceName, tokenNames } from '../format.ts'
 import { type Connection, nodeOf } from '../wallet.ts'
-import { type Attempt, isSameAddress, isSameBridge, loadAttempts, otherRouteOf, shareReferences } from './drafts.ts'
+import {
+  type Attempt,
+  isSameAddress,
+  isSameBridge,
+  ledgersOf,
+  loadAttempts,
+  otherRouteOf,
+  payTheSame,
+  shareLedgers,
+  shareReferences,
+} from './drafts.ts'
 import { quoteProblems } from './problems.ts'
+import { idOf, isOfOtherDirection } from './reference.ts'
 import { type Found, lookUpAttempt } from './settle.ts'
 
 /**
@@ -29,18 +40,39 @@ export async function checkQuote(site: Site, order: Attempt['order'], shownRatio
   }
 }
 
+export const wayOf = (attempt: Attempt): string => `from ${ledgersOf(attempt).map(labelOfLedger).join(' to ')}`
+
+/** SECURITY: each direction of each route pays a reference once, so a payment must keep the ledgers that it was started between. */
+export function checkLedgers(attempt: Pick<Attempt, 'route' | 'order'>): void {
+  const { order } = attempt
+  const other = loadAttempts().find(
+    (each) =>
+      idOf(each.order.reference) === idOf(order.reference) &&
+      !shareLedgers(attempt, each) &&
+      (!each.isClosed || each.isUnseen || payTheSame(each.order, order)),
+  )
+  if (other) {
+    const was = other.tx ? 'was already sent' : 'was started earlier'
+    throw new RefusedError(
+      `The payment with this reference ${was} ${wayOf(other)}. Choose those ledgers to find it, or it could be paid twice.`,
+    )
+  }
+  if (isOfOtherDirection(order.reference, order.direction)) {
+    throw new RefusedError('This reference is for the other direction. Look for its payment there, or it could be paid twice.')
+  }
+}
+
 /** Refuses a reference that this browser has sent from another account or through another bridge, since it would pay again. */
 export function checkOwner(attempt: Attempt): void {
   const { direction, reference } = attempt.order
   const other = loadAttempts().find(
-    (each) => each.order.direction === direction && each.order.reference === reference && !shareReferences(each, attempt),
+    (each) =>
+      each.order.direction === direction &&
+      each.order.reference === reference &&
+      !otherRouteOf(each) &&
+      !shareReferences(each, attempt),
   )
   if (!other) return
-  const route = otherRouteOf(other)
-  if (route)
-    throw new RefusedError(
-      `This reference was sent on the route of ${labelOfLedger(route)}. Look for it there, or it could be paid twice.`,
-    )
   throw new RefusedError(
     isSameBridge(other, attempt)
       ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
@@ -50,12 +82,19 @@ export function checkOwner(attempt: Attempt): void {
 
 /** Refuses a reference that has made another payment. The ledger would too, but only once that is final, so the API need not answer. */
 export const checkReference = (attempt: Pick<Attempt, 'order' | 'sender'>): Promise<void> =>
-  lookUpAttempt(attempt).then(refuseIfOvertaken, () => {})
+  lookUpAttempt(attempt).then(
+    (found) => refuseIfOvertaken(found, attempt.order),
+    () => {},
+  )
 
-export function refuseIfOvertaken({ other, asOf }: Found): void {
+export function refuseIfOvertaken({ other, asOf }: Found, order: Attempt['order']): void {
   if (!other || asOf.behind) return
+  const { amount = '0', recipient = '' } = other
+  const paid = `${dollars(amount)} to ${recipient} on ${lastName(other)}`
   throw new RefusedError(
-    `This reference has been used for a different payment, of ${dollars(other.amount ?? '0')} to ${other.recipient}. Give a new payment a new reference.`,
+    isSameAddress(recipient, order.to) && toUnits(amount) === toUnits(order.amount)
+      ? `This was already paid: its reference has sent ${paid}.`
+      : `This reference has been used for a different payment, of ${paid}. Give a new payment a new reference.`,
   )
 }
 

@@ -44,16 +44,20 @@ export const dropAttempt = ({ id }: Attempt) => localStorage.removeItem(prefix +
 
 export const isSameAddress = (a: string, b: string) => a.toLowerCase() === b.toLowerCase()
 
-/** Whether two orders pay the same amount to the same account, whatever their references and speeds. */
-export const areAlike = (a: Order, b: Order) =>
-  a.direction === b.direction && a.onward === b.onward && isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
+/** Whether two orders pay the same amount to the same account, on whichever ledgers. */
+export const payTheSame = (a: Order, b: Order) => isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
+
+/** Whether two orders of one route also go between the same ledgers, whatever their references and speeds. */
+export const areAlike = (a: Order, b: Order) => a.direction === b.direction && a.onward === b.onward && payTheSame(a, b)
 
 /** The ends of this site's bridge, past and present, which share their references. They never change once they are read. */
 let ownEnds: Address[] = []
 /** The network's other routes. Two chains may have an end at one address, so an attempt's route decides before its end does. */
-let [firstRoute, otherRoutes] = ['', [] as string[]]
+let [home, firstRoute, otherRoutes] = ['', '', [] as string[]]
 
-export function learnEnds({ name, ashgrove, brindle, network: { routes } }: RouteIn): void {
+export function learnEnds({ name, ashgrove, brindle, network }: RouteIn): void {
+  const { routes } = network
+  home = network.home
   ownEnds = [ashgrove, brindle].flatMap((end) => endsOf(end).concat(end.version1_bridge ?? []))
   firstRoute = routes[0]?.name ?? name
   otherRoutes = routes.map((each) => each.name).filter((each) => each !== name)
@@ -62,6 +66,13 @@ export function learnEnds({ name, ashgrove, brindle, network: { routes } }: Rout
 /** Returns the route of an attempt, if that is another of the site's. */
 export const otherRouteOf = ({ route = firstRoute }: Attempt): string | undefined =>
   otherRoutes.includes(route) ? route : undefined
+
+/** Returns the names of the ledger that an attempt leaves, and of the one on which it pays. */
+export const ledgersOf = ({ route = firstRoute, order }: Pick<Attempt, 'route' | 'order'>): [from: string, to: string] =>
+  order.direction === 'deposits' ? [home, route] : [route, order.onward ?? home]
+
+export const shareLedgers = (a: Pick<Attempt, 'route' | 'order'>, b: Attempt): boolean =>
+  ledgersOf(a).join() === ledgersOf(b).join()
 
 export const isOwnBridge = (attempt: Attempt): boolean =>
   !otherRouteOf(attempt) && ownEnds.some((end) => isSameAddress(end, attempt.bridge))
@@ -97,11 +108,14 @@ export function draftOf(direction: Direction, id: string, linked: string): Attem
   return drafts.find((draft) => draft.order.direction === direction && !otherRouteOf(draft))
 }
 
-/** Returns an earlier payment under another reference, which a new attempt may be meant to repeat. */
+/**
+ * Returns an earlier payment under another reference, which a new attempt may be meant to repeat. One between other ledgers counts
+ * only while the visitor has not seen it sent.
+ */
 export function twinOf(attempt: Attempt): Attempt | undefined {
   if (loadAttempts().some((each) => isSamePayment(each, attempt))) return undefined
-  return [...loadOpen().filter(({ hasLapsed }) => !hasLapsed), ...loadUnseen()].find(({ order }) =>
-    areAlike(order, attempt.order),
+  return [...loadOpen().filter(({ hasLapsed }) => !hasLapsed), ...loadUnseen()].find(
+    (each) => payTheSame(each.order, attempt.order) && (shareLedgers(attempt, each) || each.isUnseen || isUndecided(each)),
   )
 }
 
@@ -120,18 +134,6 @@ export function closePayment(payment: Attempt): void {
   updatePayment(payment, { isClosed: true })
   const closed = loadAttempts().filter(({ isClosed }) => isClosed)
   closed.slice(closedToKeep).forEach(dropAttempt)
-}
-
-/** Returns sixty random bits, in characters that are hard to confuse. */
-export function newReference(): string {
-  const letters = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => '0123456789ABCDEFGHJKMNPQRSTVWXYZ'[byte % 32])
-  return letters.join('').replace(/(.{4})(?=.)/g, '$1-')
-}
-
-/** Returns a text as {@link newReference} would have written it, if it has that form in any case. */
-export function asGenerated(text: string): string | undefined {
-  const groups = /^(\w{4})[- ]?(\w{4})[- ]?(\w{4})$/.exec(text.trim().toUpperCase())
-  return groups?.slice(1).join('-')
 }
 
 /** How often this browser has tried a payment, in all tabs. */

@@ -7,9 +7,9 @@ import { Notice } from '../parts/states.tsx'
 import { StopWaiting } from '../parts/stop.tsx'
 import { unlessStopped, useTask } from '../task.ts'
 import { switchLedger, type Wallet } from '../wallet.ts'
-import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
+import { checkIssuer, checkLedgers, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
 import { type Entry, Field, Submit, Switch } from './controls.tsx'
-import { type Attempt, newReference, newSinceOf, updatePayment } from './drafts.ts'
+import { type Attempt, newSinceOf, updatePayment } from './drafts.ts'
 import { free, isFree } from './fee.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
@@ -19,6 +19,7 @@ import { useOrder } from './order.ts'
 import { isAnswered, isLifted, mayBePaid } from './outdated.ts'
 import { type Payment, paidBefore, payWithGas, payWithoutGas } from './pay.ts'
 import type { Fields } from './problems.ts'
+import { newId } from './reference.ts'
 import { useSponsorship } from './sponsor.ts'
 import { Terms } from './terms.tsx'
 import { useTexts } from './texts.ts'
@@ -37,7 +38,7 @@ type Props = {
 }
 
 export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
-  const texts = useTexts(direction, resumed, amount)
+  const texts = useTexts(site, direction, resumed, amount)
   const { draft, fields, fresh, way = {} } = texts
   const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
   const [isChecked, setChecked] = useState(false)
@@ -68,6 +69,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   }, [terms.data])
 
   async function pay(sender: Sender, how: typeof payWithGas, signal: AbortSignal, report: Payment['report']): Promise<void> {
+    checkLedgers({ order, route: site.name })
     const checks = Promise.all([
       checkQuote(site, order, ratio),
       checkIssuer(site, sender, direction),
@@ -75,7 +77,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
       checkReference({ order, sender: sender.address }),
     ])
     await unlessStopped(signal, checks)
-    const [id, startedAt] = [newReference(), Date.now()]
+    const [id, startedAt] = [newId(), Date.now()]
     const attempt: Attempt = {
       id,
       order: { ...order, newSince: order.reference === fresh.reference ? fresh.newSince : newSinceOf(order) },
@@ -148,7 +150,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   return (
     <form class="send" ref={element} onSubmit={submit} noValidate>
       <UnseenPayments />
-      <Resumed draft={draft} reference={order.reference} verb={verb} />
+      <Resumed draft={draft} order={order} verb={verb} />
       <Legs
         site={site}
         direction={direction}

@@ -20,7 +20,7 @@ export function Legs({ site, direction, entry, funds, rate, arrives, texts }: Pr
   const [source, last] = [names[from], onward ?? names[to]]
   const hasChoice = site.network.routes.length > 1
   const choice = { site, isLocked: entry.isLocked }
-  const choose = (first: string, second: string): void => texts.choose(site, first, second)
+  const { choose } = texts
   function swap(event: MouseEvent): void {
     event.preventDefault()
     if (entry.isLocked) return

@@ -4,12 +4,15 @@ import type { VNode } from 'preact'
 import { resumeLink } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
 import { explain } from '../task.ts'
+import { wayOf } from './checks.ts'
 import { type Attempt, loadOpen } from './drafts.ts'
 import { NotSponsoredError } from './sponsor.ts'
 
-/** Shown while the form has the reference of the open attempt that it started from. */
-export function Resumed({ draft, reference, verb }: { draft?: Attempt; reference: string; verb: string }): VNode | null {
-  const open = loadOpen().find(({ id, order }) => id === draft?.id && order.reference === reference)
+/** Shown while the form has the reference and the last ledger of the open attempt that it started from. */
+export function Resumed({ draft, order, verb }: { draft?: Attempt; order: Attempt['order']; verb: string }): VNode | null {
+  const open = loadOpen().find(
+    ({ id, order: { reference, onward } }) => id === draft?.id && reference === order.reference && onward === order.onward,
+  )
   if (!open || open.isUnseen || open.hasLapsed) return null
   return (
     <Notice tone="warn">
@@ -30,7 +33,7 @@ export function Twin({
 }): VNode {
   return (
     <Notice tone="warn">
-      An equal payment, with the reference {twin.order.reference}, was started earlier, so nothing was sent now.{' '}
+      An equal payment, with the reference {twin.order.reference}, was started earlier {wayOf(twin)}, so nothing was sent now.{' '}
       <a href={resumeLink(twin)} onClick={() => onResume(twin)}>
         Resume that one
       </a>

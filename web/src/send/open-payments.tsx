@@ -3,7 +3,7 @@ import { dollars, labelOfLedger, shorten } from '../format.ts'
 import { resumeLink, txLink } from '../links.ts'
 import { Notice, UpTo } from '../parts/states.tsx'
 import { labelOf } from '../story.ts'
-import { type Attempt, closePayment, loadOpen, loadUnseen, otherRouteOf } from './drafts.ts'
+import { type Attempt, closePayment, ledgersOf, loadOpen, loadUnseen, otherRouteOf } from './drafts.ts'
 import { type Outcome, settle } from './settle.ts'
 
 type Props = { site: Site; onChange(): void }
@@ -36,7 +36,6 @@ export function OpenPayments(props: Props) {
 
 function Row({ site, attempt, onChange }: Props & { attempt: Attempt }) {
   const { id, order, sender } = attempt
-  const route = otherRouteOf(attempt)
   const { data, error } = useLive(() => settle(site, attempt).finally(onChange), { key: id, everyMs: 3000 })
   const outcome = (error === undefined && data) || ({ kind: 'unknown' } as const)
 
@@ -51,7 +50,8 @@ function Row({ site, attempt, onChange }: Props & { attempt: Attempt }) {
       <p>
         {dollars(order.amount)} from {shorten(sender)} to {shorten(order.to)}, reference {order.reference}
       </p>
-      {route ? <span>Started on the route of {labelOfLedger(route)}</span> : <State outcome={outcome} />}
+      <span>{ledgersOf(attempt).map(labelOfLedger).join(' to ')}</span>
+      {!otherRouteOf(attempt) && <State outcome={outcome} />}
       <a href={resumeLink(attempt)}>Resume</a>
       <button type="button" onClick={forget}>
         Forget

@@ -81,7 +81,7 @@ export async function haveSponsored(
     const { data, refusal } = await ask<GatewaySchemas['PublicProgress']>(site, request)
     const found = await lookUpAttempt(attempt).catch(() => undefined)
     if (found?.ours) return found.ours.source.hash
-    if (found) refuseIfOvertaken(found)
+    if (found) refuseIfOvertaken(found, attempt.order)
 
     silences = data || refusal ? 0 : silences + 1
     const why = data?.reason ? ` (${data.reason.replaceAll('_', ' ')})` : ''

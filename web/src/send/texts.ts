@@ -5,8 +5,9 @@ import { useState } from 'preact/hooks'
 import type { Site } from '../data.ts'
 import { formLink, onLedger, withQuery } from '../links.ts'
 import { writeAmount } from './amount.ts'
-import { type Attempt, draftOf, loadOpen, newReference } from './drafts.ts'
+import { type Attempt, draftOf, loadOpen, otherRouteOf } from './drafts.ts'
 import type { Fields } from './problems.ts'
+import { asGenerated, idOf, newId, referenceOn } from './reference.ts'
 
 /** `fresh` is the reference that is known to be new since some time: the form's own, or one of which the visitor has said so. */
 type Kept = { fields: Fields; fresh: { reference: string; newSince: string }; way?: Way }
@@ -28,23 +29,28 @@ export type Texts = Kept & {
   swap(): void
   setFast(isOn: boolean): void
   /** Opens the form between two ledgers of the network, with these texts. */
-  choose(site: Site, from: string, to: string): void
+  choose(from: string, to: string): void
 }
 
 const fieldsOf = ({ order: { amount, to, reference } }: Attempt): Fields => ({ amount: writeAmount(amount), to, reference })
 
 const wayOf = ({ order: { fast, onward } }: Attempt): Way => ({ fast, onward })
 
-export const swapLink = (direction: Direction): string => formLink(direction === 'deposits' ? 'payouts' : 'deposits')
+const reverseOf = (direction: Direction): Direction => (direction === 'deposits' ? 'payouts' : 'deposits')
+
+export const swapLink = (direction: Direction): string => formLink(reverseOf(direction))
 
 /** `resumed` is the ID of a stored attempt, and `amount` that of a link. Either may be empty. */
-function start(direction: Direction, resumed: string, amount: string): Kept & Pick<Texts, 'draft'> {
+function start(site: Site, direction: Direction, resumed: string, amount: string): Kept & Pick<Texts, 'draft'> {
   const kept: Kept | null = history.state
   if (kept) {
-    const draft = loadOpen().find(({ order }) => order.direction === direction && order.reference === kept.fields.reference)
-    return { ...kept, draft }
+    const draft = loadOpen().find(
+      (each) => each.order.direction === direction && each.order.reference === kept.fields.reference && !otherRouteOf(each),
+    )
+    return { ...kept, way: kept.way ?? (draft && wayOf(draft)), draft }
   }
-  const [draft, fresh] = [draftOf(direction, resumed, amount), { reference: newReference(), newSince: new Date().toISOString() }]
+  const draft = draftOf(direction, resumed, amount)
+  const fresh = { reference: referenceOn(site, direction, newId()), newSince: new Date().toISOString() }
   return {
     draft,
     fresh,
@@ -53,10 +59,16 @@ function start(direction: Direction, resumed: string, amount: string): Kept & Pi
   }
 }
 
-export function useTexts(direction: Direction, resumed: string, amount: string): Texts {
-  const [state, setState] = useState(() => start(direction, resumed, amount))
+export function useTexts(site: Site, direction: Direction, resumed: string, amount: string): Texts {
+  const [state, setState] = useState(() => start(site, direction, resumed, amount))
   const { fields, fresh, way } = state
   const forget = (): void => history.replaceState(null, '')
+  // SECURITY: the form's own reference keeps its ID, by which the other form knows of any attempt. Another goes along as it is.
+  function carriedTo(name: string, other: Direction): Kept {
+    if (fields.reference !== fresh.reference || asGenerated(fresh.reference) !== fresh.reference) return { fields, fresh }
+    const reference = referenceOn({ ...site, name }, other, idOf(fresh.reference))
+    return { fields: { ...fields, reference }, fresh: { ...fresh, reference } }
+  }
   return {
     ...state,
     edit(name, value) {
@@ -74,18 +86,20 @@ export function useTexts(direction: Direction, resumed: string, amount: string):
       setState({ ...state, way: { fast: isOn || undefined } })
       if (history.state) history.replaceState({ ...history.state, way: { fast: isOn || undefined } }, '')
     },
-    choose({ name, network: { home } }, from, to) {
+    choose(from, to) {
+      const [name, home] = [site.name, site.network.home]
       const [isDeposit, route] = [from === home, from === home ? to : from]
       const chosen: Way = isDeposit ? { fast: way?.fast } : { onward: to === home ? undefined : to }
-      const link = onLedger(route === name ? undefined : route, formLink(isDeposit ? 'deposits' : 'payouts'))
-      history.pushState({ fields, fresh, way: chosen }, '', link)
+      const other = isDeposit ? 'deposits' : 'payouts'
+      const link = onLedger(route === name ? undefined : route, formLink(other))
+      history.pushState({ ...carriedTo(route, other), way: chosen }, '', link)
       if (route === name) dispatchEvent(new HashChangeEvent('hashchange'))
       else location.reload()
     },
     swap() {
       location.hash = swapLink(direction)
       const isBlank = !fields.amount && !fields.to && fields.reference === fresh.reference
-      if (!isBlank) history.replaceState({ fields, fresh }, '')
+      if (!isBlank) history.replaceState(carriedTo(site.name, reverseOf(direction)), '')
     },
   }
 }

@@ -1,6 +1,6 @@
 // The form's question whether a payment is meant to repeat an equal one.
 import { useState } from 'preact/hooks'
-import { type Attempt, areAlike, twinOf } from './drafts.ts'
+import { type Attempt, payTheSame, twinOf } from './drafts.ts'
 
 type Order = Attempt['order']
 
@@ -17,7 +17,7 @@ export type Twins = {
 export function useTwins(order: Order): Twins {
   const [asked, setAsked] = useState<Attempt[]>([])
   const [answered, setAnswered] = useState<Order>()
-  const isAlike = (other: Order): boolean => !!order.amount && !!order.to && areAlike(other, order)
+  const isAlike = (other: Order): boolean => !!order.amount && !!order.to && payTheSame(other, order)
   const isSame = (other?: Order): boolean => other?.reference === order.reference && isAlike(other)
   const isSettled = isSame(answered) || asked.some((twin) => isSame(twin.order))
   const shown = isSettled ? undefined : asked.find((twin) => isAlike(twin.order))
