@@ -39,8 +39,8 @@ func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorizat
 	return c.engine.SubmitBatch(ctx, payer, orders)
 }
 
-// NextInWindow returns the number after the highest that an account has used in its window. It knows nothing of orders that
-// are not yet in a block, so count on from there for those. Store the number with its order, and never ask again for a retry.
+// NextInWindow returns the number after the highest that an account has used in its window, or that this client has given out for it in
+// the last day. Store it with its order, and never ask again for a retry. Number an account's orders in one client only.
 func (c *Client) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
 	return c.engine.NextInWindow(ctx, owner)
 }

@@ -245,6 +245,7 @@ type Obstacle = sending.Obstacle
 //		IgnoreQueue bool `json:"ignore_queue,omitempty"`
 //		// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
 //		// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
+//		// A number that paid before that time is a conflict, and no repeat.
 //		// It is not in the JSON, which a sponsor gets, so store it beside that.
 //		NewSince time.Time `json:"-"`
 //
@@ -297,7 +298,7 @@ type OrderError = sending.OrderError
 //		Amount protocol.Amount `json:"amount"`
 //		Tx     common.Hash     `json:"tx"`
 //		Block  uint64          `json:"block"`
-//		// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without its route's name.
+//		// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without an emoji's selector or its route's name.
 //		Spelling string `json:"spelling,omitempty"`
 //		// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
 //		Instant bool `json:"instant,omitempty"`

@@ -20,6 +20,7 @@ const (
 	blankBraille       = '\u2800'
 	textStyle          = '\ufe0e'
 	emojiStyle         = '\ufe0f'
+	keycapBases        = "0123456789#*"
 	objectReplacement  = '\ufffc'
 )
 
@@ -71,6 +72,43 @@ func ReferenceTwins(reference string) (twins []string) {
 	return twins[1:]
 }
 
+// mostSelectable bounds EmojiTwins. A text with more emoji is tried only with no selector and with all.
+const mostSelectable = 4
+
+// EmojiTwins returns the other clean spellings of a text whose emoji have or lack their selectors. Keyboards write both, and they look
+// the same, so a reference whose twin is paid must not be paid.
+func EmojiTwins(reference string) (twins []string) {
+	var parts []string // Each but the last ends with a character that may have a selector.
+	var part []rune
+	for runes := []rune(reference); len(runes) > 0; {
+		base, rest := runes[0], runes[1:]
+		part, runes = append(part, base), rest
+		if len(rest) > 0 && (rest[0] == textStyle || rest[0] == emojiStyle) {
+			rest = rest[1:]
+		}
+		if isEmoji(base) || strings.ContainsRune(keycapBases, base) && len(rest) > 0 && rest[0] == keycap {
+			parts, part, runes = append(parts, string(part)), nil, rest
+		}
+	}
+	forms := []string{strings.Join(parts, ""), strings.Join(parts, string(emojiStyle)) + string(emojiStyle)}
+	if len(parts) <= mostSelectable {
+		forms = []string{""}
+		for _, each := range parts {
+			var bare, selected []string
+			for _, form := range forms {
+				bare, selected = append(bare, form+each), append(selected, form+each+string(emojiStyle))
+			}
+			forms = append(bare, selected...)
+		}
+	}
+	for _, form := range forms {
+		if form += string(part); form != reference {
+			twins = append(twins, form)
+		}
+	}
+	return twins
+}
+
 func flawOf(reference string) string {
 	runes := []rune(reference)
 	for i, r := range runes {
@@ -117,7 +155,7 @@ func isSelecting(runes []rune, i int) bool {
 	if runes[i] != textStyle && runes[i] != emojiStyle {
 		return unicode.IsLetter(base) && unicode.In(base, unicode.Han, unicode.Mongolian)
 	}
-	return isEmoji(base) || strings.ContainsRune("0123456789#*", base) && i < len(runes)-1 && runes[i+1] == keycap
+	return isEmoji(base) || strings.ContainsRune(keycapBases, base) && i < len(runes)-1 && runes[i+1] == keycap
 }
 
 // isJoining reports whether a character is a joiner between visible ones. Between two of ASCII it would change nothing.

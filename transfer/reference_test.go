@@ -15,9 +15,9 @@ import (
 // The SDK's tests read the same file.
 func TestReferencesFollowTheSharedVectors(t *testing.T) {
 	var vectors struct {
-		Clean   []string
-		Unclean []struct{ Text, Clean, Cause string }
-		Twins   []struct {
+		Clean        []string
+		Unclean      []struct{ Text, Clean, Cause string }
+		Twins, Emoji []struct {
 			Text  string
 			Twins []string
 		}
@@ -34,6 +34,11 @@ func TestReferencesFollowTheSharedVectors(t *testing.T) {
 			t.Errorf("%+q is cleaned to %+q, with the error %v", v.Text, clean, err)
 		} else if isWhole := v.Clean != "" && !strings.Contains(v.Cause, "U+FFFD"); isWhole != strings.HasSuffix(err.Error(), strconv.Quote(v.Clean)) {
 			t.Errorf("%+q gets the wrong advice: %v", v.Text, err)
+		}
+	}
+	for _, v := range vectors.Emoji {
+		if twins := transfer.EmojiTwins(v.Text); !slices.Equal(twins, v.Twins) {
+			t.Errorf("%+q has the twins %+q", v.Text, twins)
 		}
 	}
 	for _, v := range vectors.Twins {

@@ -84,6 +84,8 @@ export type Trestle = {
   routes: ReadonlyMap<string, Trestle>
   /** It is false for the first route, if the caller has not given its name. */
   isRouteNamed: boolean
+  /** The last number of its window that `nextInWindow` has given for each account, and when. */
+  givenNumbers: Map<string, { number: number; at: number }>
   api: Api
   sharedApi: SharedApi
   ledgers: Record<Direction, Ledger | undefined>
@@ -116,6 +118,7 @@ export function createTrestle(config: Config): Trestle {
       deployment: route,
       routes,
       isRouteNamed: true,
+      givenNumbers: new Map(),
       seen,
       api: replicas,
       sharedApi,

@@ -27,7 +27,7 @@ import {
 import { type Address, custom, type Hex, http, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { capWait, outlasts } from '../src/model/queue.ts'
-import { cleanReference, referenceProblem, twinsOf } from '../src/model/reference.ts'
+import { cleanReference, emojiTwinsOf, referenceProblem, twinsOf } from '../src/model/reference.ts'
 import { routeProblem } from '../src/model/route.ts'
 
 const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
@@ -59,13 +59,14 @@ test('it predicts a wait for the caps as the Go client does', () => {
 
 test('it takes the same references for clean as the Go client does', () => {
   const file = new URL('../../transfer/testdata/references.json', import.meta.url)
-  const { clean, unclean, twins } = JSON.parse(readFileSync(file, 'utf8'))
+  const { clean, unclean, twins, emoji } = JSON.parse(readFileSync(file, 'utf8'))
   for (const text of clean) assert.deepEqual([cleanReference(text), referenceProblem(text)], [text, undefined])
   for (const { text, clean, cause } of unclean) {
     assert.equal(cleanReference(text), clean)
     assert.ok(referenceProblem(text)?.includes(cause), `${referenceProblem(text)} does not say "${cause}"`)
   }
   for (const { text, twins: want } of twins) assert.deepEqual(twinsOf(text), want)
+  for (const { text, twins: want } of emoji) assert.deepEqual(emojiTwinsOf(text), want)
 })
 
 test('it gives a reference the same route as the Go client does', () => {

@@ -8,6 +8,7 @@ import {
   createTrestle,
   deposit,
   lookUp,
+  type Numbered,
   nextInWindow,
   type Order,
   pay,
@@ -67,6 +68,15 @@ async function payInstantly(orders: Order[], linkId = 0): Promise<string> {
   const hash = await node('brindle').writeContract({ ...minter, functionName: 'payMany', args: [{ ...batch, link }] })
   await node('brindle').waitForTransactionReceipt({ hash })
   return hash
+}
+
+const ascending = (numbers: Numbered[]) => numbers.sort((a, b) => a.number - b.number)
+
+/** An order is a repeat of its number's payment, unless it is new since an hour after that. */
+async function paysNoNewOrderByAnOldNumber(order: Order) {
+  assert.equal((await send(trestle, { account, order })).repeat, true)
+  const newSince = new Date(Date.now() + 3600_000).toISOString()
+  await assert.rejects(send(trestle, { account, order: { ...order, newSince } }), { code: 'reference_conflict' })
 }
 
 await play({
@@ -231,6 +241,11 @@ await play({
     await sendAt(64)
     await sendAt(65)
     assert.deepEqual(await nextInWindow(trestle, { address: from }), at(66))
+    assert.deepEqual(await Promise.all([0, 1].map(() => nextInWindow(trestle, { address: from }))).then(ascending), [
+      at(67),
+      at(68),
+    ])
+    await paysNoNewOrderByAnOldNumber(burn({ to, amount: '2', numbered: at(65), newSince: new Date().toISOString() }))
     const { states } = await lookUp(trestle, { direction: 'payouts', from, references: [0, 1, 2, 64].map(at) })
     assert.deepEqual(states, ['expired', 'expired', 'unused', 'paid'])
     for (const offset of [0, 1])

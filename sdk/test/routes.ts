@@ -161,6 +161,9 @@ async function paidByAnEarlierRelease() {
   const earlier = createTrestle({ deployment: cedar.deployment, api: `${api}/routes/cedar`, ashgrove: nodes.ashgrove })
   const order = deposit({ to, amount: '5', reference: 'wage' })
   const { source } = await pay(earlier, { account, order })
+  const paid = { tx: source.hash as Hash, of: { from: account.address, orders: [order] } }
+  assert.equal((await wait(earlier, paid))[0]?.stage, 'minted')
+  await assert.rejects(wait(createTrestle({ deployment: brindle.deployment, api }), paid), /is on the route cedar/)
   assert.equal((await send(cedar, { account, order })).tx, source.hash)
   await assert.rejects(send(cedar, { account, order: { ...order, reference: 'cedar:wage' } }), conflict)
   const used = [{ reference: 'wage', state: 'paid', tx: source.hash, to, amount: '5', route: 'cedar' }]
@@ -223,6 +226,18 @@ async function signedOrders() {
   assert.equal(await held(cedar, feeTo), '0.1')
 }
 
+/** Some hardware wallets end their signatures in 0 or 1. */
+async function bareParity() {
+  const key = wallet(5)
+  const signTypedData: typeof key.signTypedData = async (typed) => {
+    const signature = await key.signTypedData(typed)
+    return `0x${signature.slice(2, -2)}${signature.endsWith('1b') ? '00' : '01'}`
+  }
+  const [account, order] = [{ ...key, signTypedData }, deposit({ to: stranger(), amount: '2', reference: 'bare parity' })]
+  await submit(brindle, { account: wallet(6), authorization: await authorize(brindle, { account, order }) })
+  await send(brindle, { account, order: { ...order, reference: 'bare parity, by itself' } })
+}
+
 async function throughTheGateway() {
   const gateway = new Gateway({ urls: find('gateway-1').url, apiKey: process.env.API_KEY ?? '', route: 'cedar' })
   const [recipient, account] = [stranger(), wallet(3)]
@@ -271,7 +286,7 @@ await play({
   },
 
   async 'side by side'() {
-    const scenes = [names, oldEnds, fastDeposits, oneTextOnOneRoute, onwardTransfers, signedOrders, throughTheGateway]
+    const scenes = [names, oldEnds, fastDeposits, oneTextOnOneRoute, onwardTransfers, signedOrders, bareParity, throughTheGateway]
     const results = await Promise.allSettled(scenes.map((scene) => scene()))
     assert.ok(
       results.every(({ status }) => status === 'fulfilled'),

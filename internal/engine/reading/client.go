@@ -41,6 +41,7 @@ type Reader struct {
 	seeing sync.Mutex
 	seen   transfer.MinBlock // the blocks of this client's payments, and those that Await has seen
 
+	given  givenNumbers
 	shared *connections
 	homes  sync.Map // a *Ledger by the name of each other route
 }

@@ -91,10 +91,11 @@ func (v *View) LookUp(ctx context.Context, asked []Claim, others ...Inquiry) ([]
 
 // twinsOf returns the other texts under which a text's payment may have been made on the route.
 func (l *Ledger) twinsOf(text string) []string {
+	twins := append(transfer.ReferenceTwins(text), transfer.EmojiTwins(text)...)
 	if twin := l.RouteTwin(text); twin != "" {
-		return append(transfer.ReferenceTwins(text), twin)
+		return append(twins, twin)
 	}
-	return transfer.ReferenceTwins(text)
+	return twins
 }
 
 // RouteTwin returns a text without the route's name before it, or with it on a further route. It is empty if there is no such other text.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -97,7 +99,7 @@ type Payment struct {
 	Amount protocol.Amount `json:"amount"`
 	Tx     common.Hash     `json:"tx"`
 	Block  uint64          `json:"block"`
-	// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without its route's name.
+	// Spelling is the text under which it was paid, if that is not the reference itself: an unclean one, or one with or without an emoji's selector or its route's name.
 	Spelling string `json:"spelling,omitempty"`
 	// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
 	Instant bool `json:"instant,omitempty"`
@@ -157,14 +159,38 @@ func CheckClean(found []Claim) error {
 	return nil
 }
 
-// NextInWindow returns the number after the highest that an account has used in its window. It knows nothing of orders that
-// are not yet in a block, so count on from there for those. Store the number with its order, and never ask again for a retry.
+// NextInWindow returns the number after the highest that an account has used in its window, or that this client has given out for it in
+// the last day. Store it with its order, and never ask again for a retry. Number an account's orders in one client only.
 func (c *Reader) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
-	return Read(ctx, c, func(both Views) (uint64, error) {
+	used, err := Read(ctx, c, func(both Views) (uint64, error) {
 		v := both[protocol.Brindle]
 		window, err := v.windowOf(ctx, v.Head.Hash, owner)
-		return uint64(window.Highest) + 1, errors.Join(err, v.Behind)
+		return uint64(window.Highest), errors.Join(err, v.Behind)
 	})
+	if err != nil {
+		return 0, err
+	}
+	return c.given.next(owner, used), nil
+}
+
+// givenFor is how long a number that has been given out is kept from other orders. No gateway takes an order that lives longer.
+const givenFor = 24 * time.Hour
+
+// givenNumbers has the last number that each account was given, for at least givenFor.
+type givenNumbers struct {
+	mu           sync.Mutex
+	since        time.Time
+	newer, older map[common.Address]uint64
+}
+
+func (g *givenNumbers) next(owner common.Address, used uint64) uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.since) >= givenFor {
+		g.since, g.newer, g.older = time.Now(), map[common.Address]uint64{}, g.newer
+	}
+	g.newer[owner] = max(used, g.newer[owner], g.older[owner]) + 1
+	return g.newer[owner]
 }
 
 func (v *View) windowOf(ctx context.Context, at common.Hash, owner common.Address) (bindings.IMintWindow, error) {

@@ -35,6 +35,7 @@ type Order struct {
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
 	// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
 	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time. One in the future is refused.
+	// A number that paid before that time is a conflict, and no repeat.
 	// It is not in the JSON, which a sponsor gets, so store it beside that.
 	NewSince time.Time `json:"-"`
 

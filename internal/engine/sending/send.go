@@ -230,6 +230,19 @@ func feesOf(s reading.LedgerState, orders []Order) *big.Int {
 	return fees
 }
 
+// staleAfter is how far a block's time may be behind the clock that gave a NewSince.
+const staleAfter = 15 * time.Minute
+
+// isOlderThan reports whether a number's payment is from before its order's NewSince.
+// SECURITY: a counter that has gone back gives a new order an old number. Nothing else tells that from a retry.
+func isOlderThan(ctx context.Context, at *reading.View, paid *reading.Payment, order Order) (bool, error) {
+	if paid == nil || order.NewSince.IsZero() || !ReferenceOf(order).IsNumbered() {
+		return false, nil
+	}
+	block, err := at.Header(ctx, paid.Block)
+	return int64(block.Time) < order.NewSince.Add(-staleAfter).Unix(), err
+}
+
 // resultOf explains a look at which isUsed returned true. ours are the transactions that this call sent.
 //
 // A refusal makes its caller give up an order or rename it, so it needs uses that are final. Until then the error is ErrNotFinal.
@@ -238,7 +251,11 @@ func (c *Client) resultOf(ctx context.Context, p *payment, at *reading.View, our
 	isWhole := true // One transaction has paid exactly as all the orders say.
 	for i, one := range p.found {
 		paid := one.Payment
-		one.Conflict = paid != nil && !c.pays(paid, p.orders[i])
+		isOlder, err := isOlderThan(ctx, at, paid, p.orders[i])
+		if err != nil {
+			return Sent{}, err
+		}
+		one.Conflict = isOlder || paid != nil && !c.pays(paid, p.orders[i])
 		if isWhole = isWhole && paid != nil && !one.Conflict && paid.Tx == p.found[0].Payment.Tx; one.IsUsed() {
 			used = append(used, one)
 		}

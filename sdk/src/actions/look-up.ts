@@ -39,9 +39,12 @@ export const lookUp = reading(
   },
 )
 
+/** The milliseconds for which a number that has been given out is kept from other orders. No gateway takes an order that lives longer. */
+const givenFor = 24 * 3600_000
+
 /**
- * Returns the number after the highest that an account has used in its window on Brindle. The ledger does not know of orders that
- * are signed and not yet sent, so call this once for an account, and count on from there.
+ * Returns the number after the highest that an account has used in its window on Brindle, or that this client has given out for it
+ * in the last day. Store it with its order, and never ask again for a retry. Number an account's orders in one client only.
  */
 export const nextInWindow = reading(
   async (trestle: Trestle, { address, ...options }: Abortable & ReadOptions & { address: Address }): Promise<Numbered> => {
@@ -56,6 +59,15 @@ export const nextInWindow = reading(
       args: [address],
       blockHash: head.hash,
     } as const
-    return { series: windowSeries, number: (await readContract(source.node, query)).highest + 1 }
+    const { highest } = await readContract(source.node, query)
+    const [given, owner, now] = [trestle.givenNumbers, address.toLowerCase(), Date.now()]
+    for (const [oldest, { at }] of given) {
+      if (now - at < givenFor) break
+      given.delete(oldest)
+    }
+    const number = Math.max(highest, given.get(owner)?.number ?? 0) + 1
+    given.delete(owner) // The map keeps the order of their times.
+    given.set(owner, { number, at: now })
+    return { series: windowSeries, number }
   },
 )

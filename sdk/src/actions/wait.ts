@@ -67,6 +67,7 @@ export const wait = action(
       try {
         const { transfers: all, behind, asOf, prunedBefore } = await getTransfers(trestle, { ...options, tx })
         foundAt = Date.now()
+        await checkOwnRoute(trestle, tx, all, options)
         const ours = of?.orders.map((order) => {
           const ref = refOfOrder(order)
           return all.find((transfer) => transfer.ref === ref && isTransferOf(transfer, of.from, order))
@@ -103,6 +104,13 @@ export const wait = action(
     }
   },
 )
+
+/** SECURITY: the API's root finds a hash on any route, and a client of one deployment does not know its own route's name. */
+async function checkOwnRoute({ api, routes }: Trestle, tx: Hash, [first]: Transfer[], { signal }: Abortable): Promise<void> {
+  const route = parseId(first?.id ?? '')?.route // The first route's IDs name none.
+  if (!route || routes.size > 1 || route === (await answer(api.GET('/v1/deployment', { signal }))).route) return
+  throw new UnconfirmedError(`transaction ${tx} is on the route ${route}, and has sent nothing on this bridge.`)
+}
 
 export const pruned = (tx: Hash, before: string): TrestleError =>
   new TrestleError(`The API may have pruned those transfers of transaction ${tx} that ended before ${before}.`, {

@@ -19,7 +19,8 @@ export type Order = Terms & {
   numbered?: Numbered
   /**
    * Your word that the order was not sent before that time, such as when you first stored it, in ISO 8601. Without it, a bridge that has
-   * been repaired may refuse the order as one that has arrived already. A retry must give the same time.
+   * been repaired may refuse the order as one that has arrived already. A number that paid earlier is then a conflict, and
+   * no repeat. A retry must give the same time.
    */
   newSince?: string
 }

@@ -78,6 +78,25 @@ export function twinsOf(reference: string): string[] {
     .slice(1)
 }
 
+/** A character that keyboards write both with and without the selector of emoji, and any selector that it has. */
+const selectable = new RegExp(String.raw`([${emoji}]|[0-9#*](?=[\uFE0E\uFE0F]?\u20E3))[\uFE0E\uFE0F]?`, 'gu')
+/** A text with more of those is tried only with no selector and with all. */
+const mostSelectable = 4
+
+/** The other clean spellings of a text whose emoji have or lack their selectors. They look the same, so only one may be paid. */
+export function emojiTwinsOf(reference: string): string[] {
+  const count = reference.match(selectable)?.length ?? 0
+  const spelled = (isSelected: (place: number) => unknown): string => {
+    let place = 0
+    return reference.replace(selectable, (_, base) => (isSelected(place++) ? `${base}\uFE0F` : base))
+  }
+  const forms =
+    count > mostSelectable
+      ? [spelled(() => false), spelled(() => true)]
+      : Array.from({ length: 2 ** count }, (_, bits) => spelled((place) => (bits >> place) & 1))
+  return forms.filter((form) => form !== reference)
+}
+
 /** Quotes a reference, and shows its invisible characters. */
 export function spell(reference: Reference): string {
   if (typeof reference !== 'string') return `number ${reference.number} of series ${reference.series}`

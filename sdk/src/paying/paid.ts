@@ -1,5 +1,6 @@
 // Whether some orders have been paid, given what has become of their references.
 import { type Address, getAddress, type Hash, isAddressEqual, zeroHash } from 'viem'
+import { getBlock } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
 import type { MinBlock } from '../model/blocks.ts'
@@ -36,6 +37,9 @@ type Finding = { use: Use; payments: Payment[]; asOrdered: Payment[] }
 
 /** An error's message names this many references. Its `used` has them all. */
 const maxNamed = 10
+
+/** The milliseconds by which a block's time may be behind the clock that gave a `newSince`. */
+const staleAfter = 15 * 60_000
 
 export class PaymentLookup implements Subject {
   readonly source: Ledger
@@ -112,7 +116,15 @@ export class PaymentLookup implements Subject {
       recipient === order?.to.toLowerCase() &&
       amount === toUnits(order.amount) &&
       lastChain === lastChainOf(this.source.route, order)
-    return { use, payments, asOrdered: payments.filter(isAsOrdered) }
+    const alike = payments.filter(isAsOrdered)
+    return { use, payments, asOrdered: (await this.#isOlderThan(order, alike[0])) ? [] : alike }
+  }
+
+  /** SECURITY: a counter that has gone back gives a new order an old number. Only its `newSince` tells it from a retry. */
+  async #isOlderThan(order?: Order, payment?: Payment): Promise<boolean> {
+    if (!payment || !order?.numbered || order.newSince === undefined) return false
+    const { timestamp } = await getBlock(this.source.node, { blockHash: payment.blockHash })
+    return Number(timestamp) * 1000 < Date.parse(order.newSince) - staleAfter
   }
 }
 

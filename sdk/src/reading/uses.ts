@@ -5,7 +5,7 @@ import type { Ledger } from '../client.ts'
 import { mintAbi, referencesAbi } from '../generated/abi.ts'
 import { isNumbered, numberOf, windowSize } from '../model/numbered.ts'
 import type { Payment } from '../model/payment.ts'
-import { type Reference, refOf, twinsOf } from '../model/reference.ts'
+import { emojiTwinsOf, type Reference, refOf, twinsOf } from '../model/reference.ts'
 import { routeTwinsOf } from '../model/route.ts'
 import { checkAncestor } from './branch.ts'
 import { type Head, readOnce, readTogether } from './head.ts'
@@ -46,7 +46,8 @@ const refsPerSharedCall = 64
 const keptStates = 64n
 
 function spellingsOf({ route }: Ledger, { from, reference }: Question): Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>[] {
-  const twins = typeof reference === 'string' ? [...twinsOf(reference), ...routeTwinsOf(route, reference)] : []
+  const twins =
+    typeof reference === 'string' ? [...twinsOf(reference), ...emojiTwinsOf(reference), ...routeTwinsOf(route, reference)] : []
   return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
 }
 

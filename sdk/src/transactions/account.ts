@@ -6,7 +6,9 @@ import {
   type Hash,
   type Hex,
   isAddressEqual,
+  parseSignature,
   recoverTypedDataAddress,
+  serializeSignature,
   type TypedDataDefinition,
   UserRejectedRequestError,
   withTimeout,
@@ -50,13 +52,12 @@ export function askAccount<T>({ unlessAborted }: Ledger, ask: () => Promise<T>):
 
 export async function sign(ledger: Ledger, signer: Signer, typed: TypedDataDefinition): Promise<Hex> {
   const account = accountOf(signer)
-  try {
-    return await askAccount(ledger, () =>
-      account.type === 'contract' ? account.signTypedData(typed) : signTypedData(ledger.node, { account, ...typed }),
-    )
-  } catch (error) {
-    throw declined(error) ?? error
-  }
+  const signature = await askAccount(ledger, () =>
+    account.type === 'contract' ? account.signTypedData(typed) : signTypedData(ledger.node, { account, ...typed }),
+  ).catch((error) => Promise.reject(declined(error) ?? error))
+  // Some hardware wallets end a key's signature in 0 or 1, and the contracts take only 27 and 28. A contract's has its own form.
+  const isBare = /^0x.{128}0[01]$/.test(signature) && (await isByKey(account.address, typed, signature))
+  return isBare ? serializeSignature(parseSignature(signature)) : signature
 }
 
 /** Whether a signature is by an address's own key. No contract has one. */
