@@ -78,6 +78,8 @@ type Account struct {
 	// Limits are those of the API key's account, and SpentToday is what all of its keys have paid in this day, in UTC.
 	Limits     Limits          `json:"limits,omitzero"`
 	SpentToday protocol.Amount `json:"spent_today,omitzero"`
+	// Partners names the other accounts, to a key of the company's. A ledger reference that begins with such a name and a slash is that account's.
+	Partners []string `json:"partners,omitempty" nullable:"false"`
 }
 
 // Balances is what the treasury held when the replica last read the ledgers.

@@ -247,10 +247,13 @@ func (c *Client) onRoute(query url.Values) string {
 }
 
 // Wait returns a payment once it has ended, or has one of the given statuses. Check its Status, since it may have failed.
-// It polls, so use Events or a webhook to follow many payments.
+// After the gateway's retention it has only its ID, its Status and the reason "pruned". It polls, so use Events or a webhook to follow many payments.
 func (c *Client) Wait(ctx context.Context, id string, until ...Status) (Payment, error) {
 	for {
 		payment, err := c.Get(ctx, id)
+		if refusal, is := errors.AsType[*Error](err); is && refusal.PrunedStatus() != "" {
+			return Payment{ID: id, Progress: Progress{Status: refusal.PrunedStatus(), Reason: Reason{Code: "pruned", Message: refusal.Message}}}, nil
+		}
 		if err != nil || payment.Status.Ended() || slices.Contains(until, payment.Status) {
 			return payment, err
 		}

@@ -1,6 +1,9 @@
 package payments
 
-import "errors"
+import (
+	"errors"
+	"strings"
+)
 
 // Code says what kind of Error a gateway answered. It is an error too, so errors.Is(err, payments.LimitExceeded) works.
 type Code string
@@ -53,6 +56,14 @@ func (e *Error) Error() string {
 		return e.Field + ": " + e.Message
 	}
 	return e.Message
+}
+
+// PrunedStatus returns the status with which a PaymentPruned ends its message. It is empty for any other error.
+func (e *Error) PrunedStatus() Status {
+	if status := Status(e.Message[strings.LastIndex(e.Message, " ")+1:]); e.Code == PaymentPruned && status.Ended() {
+		return status
+	}
+	return ""
 }
 
 // Unwrap returns the Code.

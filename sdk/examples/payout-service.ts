@@ -29,8 +29,7 @@ const results = await gateway.createMany(payouts.map(requestOf))
 console.log(`The gateway has ${results.filter(({ payment }) => payment).length} of ${payouts.length} payouts.`)
 for (const [i, { payment, error }] of results.entries()) {
   if (payment) {
-    const isPruned = payment.reason?.code === 'pruned' // It ended before the gateway's retention.
-    const { status, reason, source } = isPruned ? payment : await gateway.wait(payment.id, { until: ['owed'] })
+    const { status, reason, source } = await gateway.wait(payment.id, { until: ['owed'] })
     report(payment.reference, status, reason?.message ?? source?.hash)
   } else {
     report(payouts[i]?.reference, 'refused', error?.message) // Its key stays refused, so give it a new reference.

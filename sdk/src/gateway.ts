@@ -51,6 +51,18 @@ export class GatewayError extends RefusedError {
   }
 }
 
+const ends: readonly Payment['status'][] = ['succeeded', 'refunded', 'voided', 'failed', 'cancelled']
+
+type PrunedPayment = Pick<Payment, 'id' | 'status'> & Partial<Payment>
+
+/** Reads the status with which `payment_pruned` ends its message. It throws any other error. */
+function prunedPayment(id: string, error: unknown): PrunedPayment {
+  if (!(error instanceof GatewayError) || error.code !== 'payment_pruned') throw error
+  const status = ends.find((end) => error.message.endsWith(` ${end}`))
+  if (!status) throw error
+  return { id, status, reason: { code: 'pruned', message: error.message } }
+}
+
 /** No replica gave a definite answer, usually before the signal aborted. The request may or may not have been carried out. */
 export class NoAnswerError extends TrestleError {
   override name = 'NoAnswerError'
@@ -205,11 +217,17 @@ export class Gateway {
     return (await this.#call(ask, { signal, leastTimeout: statementTimeout, isDownload: true })) as ReadableStream<Uint8Array>
   }
 
-  /** Polls until a payment has ended, or has a status in `until`. Check its status, since it may have failed. */
-  async wait(id: string, { until = [], signal }: Abortable & { until?: readonly Payment['status'][] } = {}): Promise<Payment> {
+  /**
+   * Polls until a payment has ended, or has a status in `until`. Check its status, since it may have failed.
+   * After the gateway's retention it has only its `id`, its `status` and the reason `pruned`.
+   */
+  async wait(
+    id: string,
+    { until = [], signal }: Abortable & { until?: readonly Payment['status'][] } = {},
+  ): Promise<Payment | PrunedPayment> {
     for (; ; await nextTick(waitEvery, signal)) {
-      const payment = await this.get(id, { signal })
-      if (['succeeded', 'refunded', 'voided', 'failed', 'cancelled', ...until].includes(payment.status)) return payment
+      const payment = await this.get(id, { signal }).catch((error: unknown) => prunedPayment(id, error))
+      if ([...ends, ...until].includes(payment.status)) return payment
     }
   }
 

@@ -88,6 +88,14 @@ test("a gateway's client", { concurrency: true }, async (t) => {
       await assert.rejects(rotated.create({ idempotency_key: 'lost' }), { name: 'NoAnswerError' })
     }),
 
+    t.test('waits for a payment that is past the retention', async (t) => {
+      const message = "the payment ended longer ago than the gateway's retention, and its status was succeeded"
+      const body = JSON.stringify({ error: { status: 410, code: 'payment_pruned', message } })
+      const urls = await serve(t, (_, response) => response.writeHead(410).end(body))
+      const { id, status, reason } = await new Gateway({ urls, apiKey }).wait('pay_1')
+      assert.deepEqual([id, status, reason?.code], ['pay_1', 'succeeded', 'pruned'])
+    }),
+
     t.test('follows no redirect', async (t) => {
       const urls = await serve(t, ({ method }, response) =>
         response.writeHead(method === 'GET' ? 200 : 301, { location: '/' }).end('{}'),

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -189,7 +188,7 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 		case err != nil && !isForgotten:
 			row.Detail = fmt.Sprintf("the gateway does not say what has become of %s: %v", row.request, err)
 			return err
-		case isForgotten && refusal.Status == http.StatusGone && strings.Contains(refusal.Message, string(payments.Cancelled)):
+		case isForgotten && refusal.PrunedStatus() == payments.Cancelled:
 			g.note(row, &payments.Payment{ID: row.request, Progress: payments.Progress{Status: payments.Cancelled}})
 		case !isForgotten && payment.Route != g.account.Route && !isUnpaid(payment.Status):
 			row.Result, row.isFinal, row.request = Conflict, true, ""

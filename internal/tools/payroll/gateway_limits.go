@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 var queueNames = map[protocol.Direction]string{protocol.Deposits: "deposits", protocol.Payouts: "burns"}
@@ -21,12 +22,12 @@ func (g *gateway) admit(ctx context.Context, direction protocol.Direction, rows 
 	}
 	var problems Problems
 	for _, row := range rows {
-		if key.MaxAmount != 0 && row.Amount > key.MaxAmount {
-			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the API key %q may pay at once, %s", row.Amount, key.Name, key.MaxAmount)})
-		} else if most := g.account.Limits.MaxAmount; most != nil && row.Amount > *most {
-			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the account may pay at once, %s", row.Amount, most)})
-		} else if key.Account != "" && !strings.HasPrefix(row.Reference, key.Account+"/") {
-			problems = append(problems, Problem{row.Number, fmt.Sprintf("the API key is a partner's, so the reference must begin with %q", key.Account+"/")})
+		if debit := row.debit(); key.MaxAmount != 0 && debit > key.MaxAmount {
+			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the API key %q may pay at once, %s", debit, key.Name, key.MaxAmount)})
+		} else if most := g.account.Limits.MaxAmount; most != nil && debit > *most {
+			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the account may pay at once, %s", debit, most)})
+		} else if err := g.checkOwn(row.Reference); err != nil {
+			problems = append(problems, Problem{row.Number, err.Error()})
 		}
 	}
 	if len(problems) > 0 {
@@ -54,17 +55,32 @@ func (g *gateway) admit(ctx context.Context, direction protocol.Direction, rows 
 		limit = fmt.Sprintf("the account may pay %s a day, of which %s is left today (UTC)", daily, room)
 	}
 	if err = g.fitNew(ctx, direction, rows, room); errors.Is(err, errNoRoom) {
-		due, _ := Tally(rows)
-		return refuse("the unpaid rows need %s, and %s", due.Amount, limit)
+		return refuse("the unpaid rows need %s, and %s", debitOf(rows), limit)
 	}
 	return err
+}
+
+// checkOwn refuses a reference that belongs to another of the gateway's accounts.
+func (g *gateway) checkOwn(reference string) error {
+	if plain, isTied := transfer.CutRoute(g.account.Route, reference); isTied && plain != "" {
+		return g.checkOwn(plain)
+	}
+	switch own := g.account.APIKey.Account; {
+	case own != "" && !strings.HasPrefix(reference, own+"/"):
+		return fmt.Errorf("the API key is a partner's, so the reference must begin with %q, after any route's name", own+"/")
+	case own == "":
+		if name, _, hasName := strings.Cut(reference, "/"); hasName && slices.Contains(g.account.Partners, name) {
+			return fmt.Errorf("the reference begins with %q, so only that partner of the gateway may pay it", name+"/")
+		}
+	}
+	return nil
 }
 
 var errNoRoom = errors.New("no room")
 
 // fitNew returns errNoRoom if the rows need more than some room. Those that the gateway already has are counted in its figures, and need none.
 func (g *gateway) fitNew(ctx context.Context, direction protocol.Direction, rows []*Row, room protocol.Amount) error {
-	if due, _ := Tally(rows); due.Amount <= room {
+	if debitOf(rows) <= room {
 		return nil
 	}
 	var needed atomic.Uint64
@@ -75,7 +91,7 @@ func (g *gateway) fitNew(ctx context.Context, direction protocol.Direction, rows
 		isKnown := slices.ContainsFunc(page.Payments, func(p payments.Payment) bool {
 			return p.LedgerReference == row.Reference && p.Status != payments.Failed && row.pays(p.Recipient, p.Amount)
 		})
-		if err == nil && !isKnown && needed.Add(uint64(row.Amount)) > uint64(room) {
+		if err == nil && !isKnown && needed.Add(uint64(row.debit())) > uint64(room) {
 			return errNoRoom
 		}
 		return err

@@ -327,10 +327,55 @@ func TestAFileThatIsOverTheLimitsOfTheKeysAccountIsRefusedWhole(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.useGateway(1_000)
 		o.request("earlier today", ben, 10, "other")
-		owner := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "owner", HTTP: &http.Client{Transport: o.wire}}))
-		must.Get(owner.UpdateAccount(o.ctx, payments.MainAccount, payments.AccountUpdate{Limits: &payments.Limits{MaxAmount: new(9 * dollar), DailyAmount: new(20 * dollar)}}))
+		must.Get(o.owner().UpdateAccount(o.ctx, payments.MainAccount, payments.AccountUpdate{Limits: &payments.Limits{MaxAmount: new(9 * dollar), DailyAmount: new(20 * dollar)}}))
 		o.Channel.(*gateway).account = must.Get(o.caller().Account(o.ctx))
 		o.refuses("ANA,9,a\nBEN,8,b\n", "the account may pay 20 a day, of which 10 is left")
 		o.refuses("ANA,10,a\n", "more than the account may pay at once")
+	})
+}
+
+func (o *office) owner() *payments.Client {
+	return must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "owner", HTTP: &http.Client{Transport: o.wire}}))
+}
+
+func TestAGatewaysLimitsCountTheFillersFees(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		must.Get(o.owner().UpdateAccount(o.ctx, payments.MainAccount, payments.AccountUpdate{Limits: &payments.Limits{MaxAmount: new(15 * dollar), DailyAmount: new(20 * dollar)}}))
+		o.Channel.(*gateway).account = must.Get(o.caller().Account(o.ctx))
+		must.Get(o.plan("ANA,15,a\nBEN,5,b\n"))
+		o.Fast = true
+		o.refuses("ANA,10,a\nBEN,10,b\n", "the unpaid rows need 20.01")
+		o.refuses("ANA,15,a\n", "more than the account may pay at once")
+	})
+}
+
+func TestAFileWithAnotherAccountsReferenceIsRefusedWhole(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		must.Get(o.owner().CreateAccount(o.ctx, payments.AccountRequest{Name: "acme"}))
+		channel := o.Channel.(*gateway)
+		channel.account = must.Get(o.caller().Account(o.ctx))
+		o.refuses("ANA,5,a\nBEN,6,acme/b\n", `row 3: the reference begins with "acme/"`)
+		must.Get(o.plan("ANA,5,main/a\nBEN,6,zenith/b\n"))
+
+		channel.account.Route, channel.account.APIKey.Account = "cedar", "acme"
+		must.NoError(o.t, channel.checkOwn("cedar:acme/b"))
+		if channel.checkOwn("cedar:b") == nil {
+			o.t.Error("a partner may pay the company's reference")
+		}
+	})
+}
+
+func TestWaitingForAPrunedPaymentGivesItsStatus(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.pay("ANA,5,a\n")
+		id := must.Get(o.caller().Wait(o.ctx, o.requests("a")[0].ID)).ID
+		time.Sleep(30 * time.Second)
+		must.NoError(o.t, o.gateway.Routes[0].Store.Prune(o.ctx, time.Second))
+		if got, err := o.caller().Wait(o.ctx, id); err != nil || got.ID != id || got.Status != payments.Succeeded || got.Reason.Code != "pruned" {
+			o.t.Errorf("it gives %+v, %v", got, err)
+		}
 	})
 }

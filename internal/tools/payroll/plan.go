@@ -152,7 +152,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	}
 	amounts := make([]protocol.Amount, len(pending))
 	for i, row := range pending {
-		amounts[i] = row.order(r.Payer.Direction).Debit()
+		amounts[i] = row.debit()
 	}
 	cost, err := r.Bridge.EstimateLike(ctx, pending[0].order(r.Payer.Direction), amounts)
 	r.Cost = &cost
@@ -183,7 +183,7 @@ func isPending(row *Row) bool { return row.Result == Pending && !row.isSetAside 
 // FillersFees is what the payer adds to the unpaid rows, if they are fast.
 func (r *Run) FillersFees() (fees protocol.Amount) {
 	for _, row := range those(r.Rows, isPending) {
-		fees += row.order(r.Payer.Direction).Debit() - row.Amount
+		fees += row.debit() - row.Amount
 	}
 	return fees
 }
@@ -194,10 +194,7 @@ func (r *Run) CheckMeans(ctx context.Context) error {
 		return nil
 	}
 	pending := those(r.Rows, isPending)
-	var due protocol.Amount
-	for _, row := range pending {
-		due += row.order(r.Payer.Direction).Debit()
-	}
+	due := debitOf(pending)
 	source := r.Bridge.Config().Deployment.Name(r.Payer.Direction.Source())
 	spare := r.Held.Tokens - min(r.Held.Tokens, r.Channel.reserve(r.Payer.Direction))
 	if spare < due {

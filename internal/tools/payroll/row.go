@@ -128,6 +128,16 @@ func (r *Row) order(direction protocol.Direction) client.Order {
 	return order
 }
 
+// debit is what a row takes from its payer, which includes any filler's fee.
+func (r *Row) debit() protocol.Amount { return r.order(r.run.Payer.Direction).Debit() }
+
+func debitOf(rows []*Row) (sum protocol.Amount) {
+	for _, row := range rows {
+		sum += row.debit()
+	}
+	return sum
+}
+
 func (o *Outcome) setAside(why string) {
 	*o = Outcome{Result: Pending, Payer: o.Payer, Detail: why, isSetAside: true}
 }

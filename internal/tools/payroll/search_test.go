@@ -207,6 +207,26 @@ func TestAllPayersRetryARefundedRowUnderOneReference(t *testing.T) {
 	})
 }
 
+func TestTheSearchReachesPastARepairAndAMove(t *testing.T) {
+	withoutRows(t, func(o *office) {
+		o.elsewhere(o.stranger(), func() { o.pay("ANA,9,a\n") })
+		reorg := o.fork()
+		o.elsewhere(o.stranger(), func() { o.pay("BEN,1,lost\n") })
+		reorg()
+		o.repair()
+		o.With(func(w *audittest.World) {
+			w.Move(protocol.Brindle, protocol.Ashgrove)
+			o.Deployment = w.Deployment
+		})
+		o.Bridge, _ = o.Connect()
+		defer o.Bridge.Close()
+		o.Channel = Direct(o.Bridge, clerk)
+		o.unnamed()
+		o.byHand(gatewaytest.Treasury, ben, 6, "b")
+		o.pay("ANA,9,a\nBEN,6,b\nBEN,7,c\n", PaidByOther, PaidByOther)
+	})
+}
+
 func TestTheRetryOfEveryReferenceIsAReference(t *testing.T) {
 	long := strings.Repeat("é", 127)
 	seen := map[string]bool{}

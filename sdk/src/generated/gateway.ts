@@ -427,6 +427,7 @@ export interface components {
             limits?: components["schemas"]["Limits"];
             /** Format: double */
             max_queue_seconds: number;
+            partners?: string[];
             queues: components["schemas"]["Queue"][];
             /** Format: double */
             retention_seconds: number;

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -138,6 +139,7 @@ func (s *Server) account(ctx context.Context, input *routeInput) (payments.Accou
 		account.Balances, account.Queues = nil, []payments.Queue{}
 		return account, nil
 	}
+	account.Partners = slices.DeleteFunc(caller.all.names(), func(name string) bool { return store.AccountNamed(name) == "" })
 	backlog, err := route.Store.Backlog(ctx)
 	for _, queue := range store.Queues {
 		sum := backlog.Queues[queue]

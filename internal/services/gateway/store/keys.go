@@ -82,6 +82,8 @@ func (p Payment) requestHash() half {
 type forgotten stub
 
 func (f forgotten) Unwrap() error { return ErrForgotten }
+
+// Error ends with the status, where clients read it.
 func (f forgotten) Error() string {
 	return fmt.Sprintf("%v, and its status was %s", ErrForgotten, statuses[f.end])
 }
