@@ -65,6 +65,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [one-tariff](one-tariff.md) | One table of execution gas and new slots sizes every sender's batches under both forks. Gas limits still come from estimates. |
 | [bids-in-blocks-with-room](bids-in-blocks-with-room.md) | While blocks have room, no sender tips over 16 times the going rate. Under a throttle, the top price fell from 354 to 0.029 gwei. |
 | [carrying-onward](carrying-onward.md) | Coordinators find onward transfers from the ledger alone, and forward them with a key of their own. |
+| [one-parcel-holds-up-no-other](one-parcel-holds-up-no-other.md) | The carrier reads the second Vault's terms, and halves any call that still fails. |
 | [filler](filler.md) | A filler counts what it has at risk from the ledgers, and so needs no disk. |
 | [watching-the-mempool](watching-the-mempool.md) | A standby counts the leader's pending transactions, so a leader that stops costs releases no block. |
 

@@ -68,7 +68,7 @@ func runCarrier(ctx context.Context, c *client.Client, payer client.Key, wanted 
 	}
 	end := c.Route().Ashgrove
 	carrier := onward.NewCarrier(onward.Options{
-		Ledger: sendingTo(c, home, payer, true), ChainID: end.ChainID, Forwarders: []onward.Forwarder{onward.ForwarderOf(end, silent, nil)},
+		Ledger: sendingTo(c, home, payer, true), ChainID: end.ChainID, Routes: []onward.Route{{Home: end, Log: silent}},
 		Key: payer, Limits: limits, Patience: coordinator.DefaultConfig().Patience.Duration,
 		Wants: func(parcel protocol.Parcel) bool {
 			return slices.ContainsFunc(wanted(), func(id transfer.ID) bool {

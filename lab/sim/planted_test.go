@@ -135,15 +135,15 @@ var stagedBugs = map[string][]plantedBug{
 			"t.input, t.gas, t.fee)", "t.input, t.gas, nil)", "bad batch|stalled|late",
 		},
 		{
-			"offering what a Vault has passed over in every block", "internal/services/coordinator/onward/plan.go",
-			"return p.passedOver.spare(p.waiting, now)", "return p.waiting", "bad batch|runaway",
+			"offering what a Vault has passed over in every block", "internal/services/coordinator/onward/trial.go",
+			"case !isWanted:", "case !isWanted && false:", "bad batch|runaway",
 		},
 		{
 			"following the Forwarder by its new logs alone", "internal/services/coordinator/onward/shelf.go",
 			"	s.unexplained = rest\n", "", "stalled|late",
 		},
 		{
-			"letting one refused refund address hold up its parcel", "internal/services/coordinator/onward/trial.go",
+			"letting one refused refund address hold up its parcel", "internal/services/coordinator/onward/setback.go",
 			"first.refuse(t.unpayable, now)", "first.refuse(t.back, now)", "stalled",
 		},
 	},

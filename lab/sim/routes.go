@@ -136,7 +136,7 @@ func (c *carrierHost) step() {
 			MaxVaultFee: new(big.Int).SetUint64(maxVaultFeeGwei * gwei), Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration,
 		}
 		for _, route := range c.w.routes {
-			options.Forwarders = append(options.Forwarders, onward.ForwarderOf(route.deployment.Ashgrove, c.w.logger("carrier", c.index), nil))
+			options.Routes = append(options.Routes, onward.Route{Home: route.deployment.Ashgrove, Log: c.w.logger("carrier", c.index)})
 			options.Destinations = append(options.Destinations, route.deployment.Brindle.ChainID)
 		}
 		c.carrier = onward.NewCarrier(options)

@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "Route {{ $labels.route }}: An onward transfer is past its hour, and nobody gives it back."
           runbook: docs/runbooks/alerts.md#onwardnotreturned
+      - alert: OnwardNotFound
+        expr: trestle_coordinator_onward_unexplained_dollars - min_over_time(trestle_coordinator_onward_unexplained_dollars[1h]) >= 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Route {{ $labels.route }}: The Forwarder has gained dollars for which {{ $labels.instance }} finds no onward transfer."
+          runbook: docs/runbooks/alerts.md#onwardnotfound
       - alert: OnwardKeyLowOnCoin
         expr: predict_linear(trestle_coordinator_onward_fee_balance[1h], 24 * 3600) <= 0 or trestle_coordinator_onward_fee_balance < 0.01
         for: 15m

@@ -198,6 +198,18 @@ tests:
           - { labels: '{alertname="OnwardNotReturned"}', value: 1 }
           - { labels: '{alertname="OnwardKeyLowOnCoin"}', value: 1 }
 
+  - name: a coordinator's nodes hide an onward transfer, and another Forwarder has an old gift
+    interval: 1m
+    input_series:
+      - { series: 'trestle_coordinator_onward_unexplained_dollars{route="base"}', values: "0x5 10x30" }
+      - { series: 'trestle_coordinator_onward_unexplained_dollars{route="cedar"}', values: "500x36" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="OnwardNotFound"}', value: 1 }
+
   - name: a receiver that answers every request, but too slowly
     interval: 30s
     input_series:

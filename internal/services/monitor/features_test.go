@@ -151,6 +151,22 @@ func TestAShortForwarderPausesTheVaultUntilItIsMadeGood(t *testing.T) {
 	s.wantCalm()
 }
 
+func TestAParcelThatAReorgBringsBackIsCountedAgain(t *testing.T) {
+	s := script(t, audittest.NewDeep(t, [3]uint32{1, 1, 12}, everyone...))
+	s.AddRoute()
+	s.SendOnward(audittest.Sender, audittest.SecondChain, toUser)
+	s.look()
+	parcels := s.RelayParcels()
+	s.Ashgrove.Pass(20)
+	s.wantCalm()
+	before := s.Ashgrove.Tip().Number
+	s.CallForwarder(bridge.PackForward(audittest.SecondChain, parcels))
+	s.wantCalm()
+	s.Ashgrove.Rewind(before)
+	s.MoveDollars(s.Deployment.Ashgrove.Forwarder, robber, unit)
+	s.want([2]bool{true, false}, monitor.Incident, "is 1 short of the 10")
+}
+
 func TestAReorgOfAParcelRaisesNoAlarmAndHidesNoLoss(t *testing.T) {
 	s := script(t, audittest.NewDeep(t, [3]uint32{1, 1, 12}, everyone...))
 	s.SendOnward(audittest.Sender, audittest.NoChain, toUser)

@@ -34,15 +34,16 @@ func (m *Monitor) forwarderErrand(w *watcher, now time.Time) errand {
 		watch.books = &bridge.ParcelBooks{Next: max(w.DeployedAt, w.head.Number-min(w.head.Number, blocks))}
 	}
 	if watch.branch != w.branch {
-		watch.branch, watch.books.Next = w.branch, min(watch.books.Next, w.finalHeight()+1)
+		watch.branch = w.branch
+		watch.books.Rewind(w.finalHeight() + 1)
 	}
-	f, books := w.snapshot(), watch.books
+	f, books, final := w.snapshot(), watch.books, w.finalHeight()
 	return func(ctx context.Context) func(time.Time) {
 		var waiting, short protocol.Amount
-		err := books.Read(ctx, f.asking(false).Bridge, f.head.Number, f.status)
+		err := books.Read(ctx, f.asking(false).Bridge, final, f.head.Number, f.status)
 		isRead := err == nil && books.Next > f.head.Number
 		if isRead {
-			waiting, short, err = books.Weigh(ctx, f.Bridge, f.head.Hash)
+			waiting, short, err = books.Weigh(ctx, f.Bridge, f.head)
 		}
 		return func(now time.Time) {
 			if watch.retries.note(now, err) != nil || !isRead {

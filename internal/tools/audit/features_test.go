@@ -1,17 +1,22 @@
 package audit_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit"
@@ -83,6 +88,49 @@ func TestAShortForwarderIsAFault(t *testing.T) {
 	wantSaid(t, w.Audit(), "is 0.000001 short of the 10 in onward transfers", audit.ForwarderShort)
 	w.Ashgrove.Pass(600)
 	wantSaid(t, w.FullAudit(), "is 0.000001 short", audit.ForwarderShort)
+}
+
+func TestABlockWithTooManyOfTheForwardersLogsIsAudited(t *testing.T) {
+	w := audittest.New(t, everyone...)
+	w.AddRoute()
+	w.SendOnward(audittest.Sender, audittest.SecondChain, toBob)
+	w.SendOnward(audittest.Sender, audittest.NoChain, toBob)
+	w.CallForwarder(bridge.PackForward(audittest.SecondChain, w.RelayParcels()))
+	w.Issue(bindings.NewDollarToken().PackMint(vault.Forwarder, big.NewInt(int64(100*protocol.Unit)))) // It must not hide what has left.
+	contracts := w.Ledgers()
+	contracts[protocol.Ashgrove].RPC = flooded{contracts[protocol.Ashgrove].RPC}
+	s, err := new(audit.Replay).ReadNewest(t.Context(), contracts, w.Fresh())
+	w.Must(err)
+	wantSaid(t, audit.Judge(s, 0, 0), "onward     10 ")
+}
+
+// flooded is a node whose every block has too many Forwarded events to send.
+type flooded struct{ ethrpc.Client }
+
+func (n flooded) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if slices.Contains(query.Topics[0], bridge.ForwardedTopic) {
+		return nil, errors.New("query returned too many results")
+	}
+	return n.Client.Logs(ctx, query)
+}
+
+func TestTheProgressKeepsAParcelThatAReorgBringsBack(t *testing.T) {
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 12}, everyone...)
+	w.AddRoute()
+	w.SendOnward(audittest.Sender, audittest.SecondChain, toBob)
+	parcels := w.RelayParcels()
+	w.Ashgrove.Pass(20)
+	file, before := filepath.Join(t.TempDir(), "progress"), w.Ashgrove.Tip().Number
+	daily := func() *audit.Report {
+		return audit.Judge(must.Get((&audit.Replay{File: file}).ReadNewest(t.Context(), w.Ledgers(), w.Fresh())), 0, 0)
+	}
+	w.CallForwarder(bridge.PackForward(audittest.SecondChain, parcels))
+	if r := daily(); r.Forwarder.Waiting != 0 {
+		t.Errorf("after it has gone on:\n%s", r)
+	}
+	w.Ashgrove.Rewind(before)
+	w.MoveDollars(vault.Forwarder, mallory, 1)
+	wantSaid(t, daily(), "is 0.000001 short of the 10 in onward transfers", audit.ForwarderShort)
 }
 
 func TestANetworksTotalLeavesOutWhatIsUnknown(t *testing.T) {

@@ -26,15 +26,16 @@ func (s *Snapshot) weighForwarder(l *lookups, books *bridge.ParcelBooks, since u
 		return
 	}
 	head := ledger.Head.Number
+	final := head - min(head, ledger.Finality.Deepest())
+	defer books.Rewind(max(since, final+1)) // A later audit reads again what a reorg may replace.
 	for l.err == nil && books.Next <= head {
-		l.ok(protocol.Ashgrove, books.Read(l.ctx, vault, head, ledger.Status))
+		l.ok(protocol.Ashgrove, books.Read(l.ctx, vault, final, head, ledger.Status))
 	}
 	if l.err != nil {
 		return
 	}
-	waiting, short, err := books.Weigh(l.ctx, vault, ledger.Head.Hash)
+	waiting, short, err := books.Weigh(l.ctx, vault, ledger.Head)
 	if l.ok(protocol.Ashgrove, err) {
 		s.Forwarder = &Forwarder{waiting, since, short}
 	}
-	books.Next = max(since, head+1-min(head, ledger.Finality.Deepest())) // A later audit reads again what a reorg may replace.
 }

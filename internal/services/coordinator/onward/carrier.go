@@ -25,24 +25,24 @@ const stepEvery = 500 * time.Millisecond
 
 var dollar = bindings.NewDollarToken()
 
-// Forwarder is one route's Forwarder.
-type Forwarder struct {
-	Address, Token common.Address
-	DeployedAt     uint64 // no later than its first parcel
-	Log            *slog.Logger
-	Metrics        coordinator.Registry // may be nil
+// Route is one whose Forwarder is served.
+type Route struct {
+	Home    protocol.End // its end on the home ledger
+	Log     *slog.Logger
+	Metrics coordinator.Registry // may be nil
 }
 
-// ForwarderOf returns a route's Forwarder, given its end on the home ledger.
-func ForwarderOf(home protocol.End, log *slog.Logger, metrics coordinator.Registry) Forwarder {
-	return Forwarder{home.Forwarder, home.Token, home.DeployedAt, log, metrics}
+// believer is a ledger of several nodes that sometimes takes one's word, as an ethrpc.Guesser does.
+type believer interface {
+	Rotate()
+	Misled() error
 }
 
 // Options configures a Carrier.
 type Options struct {
-	Ledger     ethrpc.Client // the home ledger
-	ChainID    uint64
-	Forwarders []Forwarder
+	Ledger  ethrpc.Client // the home ledger
+	ChainID uint64
+	Routes  []Route
 	// Destinations are the chain IDs of the routes that are known to exist. Transfers to any other are carried too, after theirs.
 	Destinations []uint64
 	// Wants, if set, chooses the parcels to carry.
@@ -80,8 +80,8 @@ func NewCarrier(options Options) *Carrier {
 	if options.Key != nil {
 		c.sender = txmgr.New(options.Ledger, options.ChainID, options.Key, options.Limits.MaxFeeGwei)
 	}
-	for _, forwarder := range options.Forwarders {
-		c.shelves = append(c.shelves, newShelf(forwarder, options.Destinations))
+	for _, route := range options.Routes {
+		c.shelves = append(c.shelves, newShelf(route, options.Ledger, options.Destinations))
 	}
 	return c
 }
@@ -100,12 +100,13 @@ func (c *Carrier) Run(ctx context.Context, log *slog.Logger, wake service.Wake, 
 // Step does a bounded piece of work for every Forwarder, and sends what is due. After an error, call it again.
 func (c *Carrier) Step(ctx context.Context, now time.Time) error {
 	c.hasMore = false
+	c.forgetLies()
 	if err := c.look(ctx, now); err != nil {
 		return err
 	}
 	settleErr := c.settle(ctx, now)
 	errs, _ := ethrpc.Each(ctx, c.options.Ledger, len(c.shelves), func(ctx context.Context, i int) (error, error) {
-		return c.shelves[i].follow(ethrpc.WithBudget(ctx), c.options.Ledger, c.head, now), nil
+		return c.shelves[i].follow(ethrpc.WithBudget(ctx), c.head, now), nil
 	})
 	o := outlook{
 		moment: moment{now, c.heads}, head: c.head, maxBytes: c.options.Limits.MaxTxBytes,
@@ -119,7 +120,7 @@ func (c *Carrier) Step(ctx context.Context, now time.Time) error {
 		}
 	}
 	if calls := inTurn(plans); len(calls) > 0 {
-		errs = append(errs, c.begin(ctx, calls, now))
+		errs = append(errs, c.begin(ctx, calls[:min(len(calls), maxCalls)], now))
 		c.shelves = slices.Concat(c.shelves[1:], c.shelves[:1]) // Each has its turn to come first.
 	}
 	return cmp.Or(settleErr, errors.Join(errs...))
@@ -127,6 +128,18 @@ func (c *Carrier) Step(ctx context.Context, now time.Time) error {
 
 // HasMore reports whether the last Step left work that the next can do at once.
 func (c *Carrier) HasMore() bool { return c.hasMore }
+
+// forgetLies has everything read again once a node that was believed alone has been contradicted.
+func (c *Carrier) forgetLies() {
+	if nodes, is := c.options.Ledger.(believer); !is || nodes.Misled() == nil {
+		return
+	}
+	c.observed = common.Hash{}
+	for _, s := range c.shelves {
+		s.isLevel = false
+		s.doubt()
+	}
+}
 
 // look moves to the newest head.
 func (c *Carrier) look(ctx context.Context, now time.Time) error {
@@ -157,6 +170,8 @@ func (c *Carrier) Obstacle() error {
 			case p.refused.transfers != nil:
 				return errors.New("the token will not pay a refund address now, so the Forwarder keeps its dollars until it does")
 			case p.isLate(c.head):
+			case p.held.reason != "" && !p.held.isOver(c.headSince):
+				return fmt.Errorf("an onward transfer cannot go on to chain %d now: %s", p.ChainID, p.held.reason)
 			case isClosed && !o.isOver(c.headSince):
 				return fmt.Errorf("the route to chain %d takes no onward transfers now: %s", p.ChainID, o.reason)
 			}

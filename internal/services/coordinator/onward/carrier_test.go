@@ -339,7 +339,7 @@ func TestACarrierWithoutAKeyOnlyWatches(t *testing.T) {
 }
 
 func TestAFloodToLedgersWithoutRoutesCrowdsOutNoOtherParcel(t *testing.T) {
-	s, now, head := newShelf(Forwarder{}, []uint64{toCedar}), time.Unix(100, 0), ethrpc.Header{Time: 100}
+	s, now, head := newShelf(Route{}, nil, []uint64{toCedar}), time.Unix(100, 0), ethrpc.Header{Time: 100}
 	add := func(chainID uint64) *parcel {
 		held := protocol.Parcel{First: uint64(len(s.parcels)), ChainID: chainID, ForwardBy: 1_000, Transfers: make([]protocol.OnwardTransfer, 1)}
 		s.parcels = append(s.parcels, &parcel{Parcel: held, waiting: common.Big1})

@@ -20,9 +20,6 @@ const (
 	maxReturns = 64
 	// maxCalls bounds the calls that are simulated for one Forwarder in a step, and those of all that are sent in a round.
 	maxCalls = 32
-	// offerAgainAfter is how long a transfer is left out once the second Vault has passed it over. It is tried again only in
-	// case the log that said so was false.
-	offerAgainAfter = 20 * time.Minute
 
 	// A standby leaves a parcel to its rival for rivalBlocks and its patience, or for rivalTime if there are no blocks.
 	rivalBlocks = 2
@@ -83,6 +80,16 @@ func (c call) data() []byte {
 	return bridge.PackForward(c.chainID(), parcels)
 }
 
+// halves splits a call, unless it has one parcel to forward or one transfer to give back.
+func (c call) halves() (first, second call, canSplit bool) {
+	if c.back == nil {
+		half := len(c.parcels) / 2
+		return call{from: c.from, parcels: c.parcels[:half]}, call{from: c.from, parcels: c.parcels[half:]}, half > 0
+	}
+	low := lowest(c.back, c.size()/2)
+	return call{c.from, c.parcels, low}, call{c.from, c.parcels, new(big.Int).AndNot(c.back, low)}, low.Sign() > 0
+}
+
 func (p *parcel) size() uint64 { return parcelBytes + uint64(len(p.Transfers))*protocol.OnwardSize }
 
 func (p *parcel) isLate(head ethrpc.Header) bool { return head.Time > p.ForwardBy }
@@ -92,10 +99,10 @@ func (s *shelf) due(p *parcel, head ethrpc.Header, now time.Time) *big.Int {
 	switch {
 	case p.isLate(head):
 		return p.refused.spare(p.waiting, now)
-	case head.Time == p.ForwardBy, now.Before(s.closed[p.ChainID].until): // In the first case, the next block is too late.
+	case head.Time == p.ForwardBy, now.Before(s.closed[p.ChainID].until), now.Before(p.held.until): // In the first case, the next block is too late.
 		return new(big.Int)
 	default:
-		return p.passedOver.spare(p.waiting, now)
+		return p.waiting
 	}
 }
 
@@ -130,7 +137,7 @@ func (s *shelf) plan(o outlook) []call {
 	for _, p := range s.parcels {
 		if s.due(p, o.head, o.time).Sign() == 0 || (o.wants != nil && !o.wants(p.Parcel)) {
 			p.dueSince = moment{}
-		} else if p.dueSince = cmp.Or(p.dueSince, o.moment); !p.isStale && (!p.wasSent || s.readTo == o.head.Number || p.isLate(o.head)) {
+		} else if p.dueSince = cmp.Or(p.dueSince, o.moment); !p.isStale {
 			due, isOurs = append(due, p), isOurs || o.hasWaited(p.dueSince)
 		}
 	}
@@ -144,14 +151,14 @@ func (s *shelf) plan(o outlook) []call {
 		bytes uint64
 	}
 	var calls []call
-	open, room := map[uint64]*filling{}, (o.maxBytes-min(envelopeBytes, o.maxBytes))>>s.shrink
+	open, room := map[uint64]*filling{}, o.maxBytes-min(envelopeBytes, o.maxBytes)
 	for _, p := range due {
 		switch last := open[p.ChainID]; {
 		case !p.isLate(o.head) && last != nil && last.bytes+p.size() <= room:
 			calls[last.call].parcels, last.bytes = append(calls[last.call].parcels, p), last.bytes+p.size()
 		case len(calls) == maxCalls:
 		case p.isLate(o.head):
-			calls = append(calls, call{s, []*parcel{p}, lowest(s.due(p, o.head, o.time), max(maxReturns>>s.shrink, 1))})
+			calls = append(calls, call{s, []*parcel{p}, lowest(s.due(p, o.head, o.time), maxReturns)})
 		default:
 			open[p.ChainID] = &filling{len(calls), p.size()}
 			calls = append(calls, call{from: s, parcels: []*parcel{p}})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -33,16 +34,17 @@ type sent struct {
 	trial
 }
 
-// inTurn lists the first call of every Forwarder, then the second, and so on.
-func inTurn(plans [][]call) (calls []call) {
-	for nth := range maxCalls {
-		for _, plan := range plans {
-			if nth < len(plan) {
-				calls = append(calls, plan[nth])
+// inTurn lists the first item of every list, then the second, and so on.
+func inTurn[T any](lists [][]T) (all []T) {
+	for nth, isOver := 0, false; !isOver; nth++ {
+		isOver = true
+		for _, list := range lists {
+			if nth < len(list) {
+				all, isOver = append(all, list[nth]), false
 			}
 		}
 	}
-	return calls[:min(len(calls), maxCalls)]
+	return all
 }
 
 // begin simulates some calls, and sends those that pass and fit a round.
@@ -50,28 +52,38 @@ func (c *Carrier) begin(ctx context.Context, calls []call, now time.Time) (err e
 	if _, err := c.observe(ctx); err != nil {
 		return err
 	}
-	trials, _ := ethrpc.Each(ctx, c.options.Ledger, len(calls), func(ctx context.Context, i int) (trial, error) { return c.simulate(ctx, calls[i]), nil })
+	coin, err := c.options.Ledger.Balance(ctx, c.sender.Address(), c.head.Hash)
+	if err != nil {
+		return fmt.Errorf("read the balance of %s: %w", c.sender.Address(), err)
+	}
+	if coin.Cmp(c.sender.Cost(spareGas)) < 0 {
+		return c.judge(trial{call: calls[0], err: errNoCoin}, now)
+	}
 	maxGas, spent := min(c.options.Limits.MaxTxGas, c.sender.MaxGas()), uint64(0)
 	if c.head.MaxGas > 0 {
 		maxGas = min(maxGas, c.head.MaxGas/2)
 	}
-	for _, t := range trials {
-		passed, failure := c.judge(&t, maxGas, now)
-		if failure != nil {
-			err = failure
-		}
-		if !passed || (spent > 0 && c.head.MaxGas > 0 && spent+t.gas > c.head.MaxGas/blockParts) {
+	trials, _ := ethrpc.Each(ctx, c.options.Ledger, len(calls), func(ctx context.Context, i int) ([]trial, error) {
+		return (&rehearsal{Carrier: c, coin: coin, maxGas: maxGas}).try(ctx, calls[i]), nil
+	})
+	for _, t := range inTurn(trials) {
+		if t.err != nil || t.unpayable != nil {
+			err = cmp.Or(err, c.judge(t, now))
 			continue
 		}
-		for _, p := range t.parcels {
-			p.wasSent = true
+		cost := c.costOf(t)
+		if len(c.round.calls) == maxCalls || spent > 0 && (cost.Cmp(coin) > 0 || c.head.MaxGas > 0 && spent+t.gas > c.head.MaxGas/blockParts) {
+			continue
 		}
-		tx, err := c.sender.Pay(ctx, t.from.Address, t.input, t.gas, t.fee)
+		tx, err := c.sender.Pay(ctx, t.from.Forwarder, t.input, t.gas, t.fee)
+		if ethrpc.IsUnaffordable(err) && t.fee.Sign() > 0 { // A ledger may charge for the data too, which no field shows.
+			t.from.hold(t.call, errNoCoin, now)
+		}
 		if err != nil {
 			return fmt.Errorf("carry onward transfers on: %w", err)
 		}
 		t.from.Log.Debug("sent a call of the Forwarder", "tx", tx.Hash, "call", t.kind(), "transfers", t.size())
-		t.input, spent = nil, spent+t.gas
+		t.input, spent, coin = nil, spent+t.gas, new(big.Int).Sub(coin, cost)
 		c.round, c.isActive, c.hasMore = round{calls: append(c.round.calls, sent{tx, t})}, true, true
 	}
 	return err
@@ -104,7 +116,7 @@ func (c *Carrier) settle(ctx context.Context, now time.Time) error {
 	if waits < 0 {
 		waits = len(r.calls)
 	}
-	c.conclude(ctx, r.calls[:waits])
+	c.conclude(ctx, r.calls[:waits], now)
 	switch r.calls = r.calls[waits:]; {
 	case len(r.calls) == 0:
 		c.sender.DecayFee()
@@ -116,13 +128,13 @@ func (c *Carrier) settle(ctx context.Context, now time.Time) error {
 		c.sender.Abandon()
 	case now.Sub(r.time) >= resendAfter:
 		r.time = now
-		c.sender.Rebroadcast(ctx, r.calls[0].Nonce, r.calls[0].from.Address)
+		c.sender.Rebroadcast(ctx, r.calls[0].Nonce, r.calls[0].from.Forwarder)
 	}
 	return nil
 }
 
 // conclude reads the receipts of some calls. Of two coordinators that have made the same call, the one that came second steps down.
-func (c *Carrier) conclude(ctx context.Context, calls []sent) {
+func (c *Carrier) conclude(ctx context.Context, calls []sent, now time.Time) {
 	receipts, _ := ethrpc.Each(ctx, c.options.Ledger, len(calls), func(ctx context.Context, i int) (ethrpc.Receipt, error) {
 		return c.options.Ledger.Receipt(ctx, calls[i].Hash) // A receipt that is missing costs at most one more collision.
 	})
@@ -130,10 +142,12 @@ func (c *Carrier) conclude(ctx context.Context, calls []sent) {
 		s := call.from
 		for _, p := range call.parcels {
 			p.isStale, p.dueSince, s.isLevel = true, moment{}, false
+			if call.back == nil && receipts[i].Succeeded {
+				p.noteOffer(now)
+			}
 		}
 		switch {
 		case receipts[i].Succeeded:
-			s.shrink = max(s.shrink-1, 0)
 			s.metrics.calls(1, call.kind(), "succeeded")
 			s.metrics.vaultFees(coordinator.InCoins(call.fee))
 		case receipts[i] != ethrpc.Receipt{}:

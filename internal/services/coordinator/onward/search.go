@@ -28,11 +28,11 @@ func (s *search) isDue(now time.Time) bool {
 	return !now.Before(s.recent.nextAt) || !now.Before(s.old.nextAt)
 }
 
-// restart follows the news that more is missing than before.
-func (s *search) restart() { s.recent, s.rest = pass{}, 0 }
+// hurry follows the news that more is missing than before. A pass that has begun goes on, or steady news would keep it from its end.
+func (s *search) hurry() { s.recent.nextAt, s.rest = time.Time{}, 0 }
 
-// step reads at most one page of span blocks, between the blocks first and head.
-func (s *search) step(first, head, span uint64, now time.Time, read func(from, to uint64) error) error {
+// step reads at most one page of span blocks, between the blocks first and head. It reports whether the quick pass has ended.
+func (s *search) step(first, head, span uint64, now time.Time, read func(from, to uint64) error) (isOver bool, _ error) {
 	firstRecent := max(head-min(recentBlocks, head), first)
 	if !now.Before(s.old.nextAt) {
 		if s.old.nextAt = now.Add(oldPageEvery); firstRecent == first {
@@ -42,18 +42,18 @@ func (s *search) step(first, head, span uint64, now time.Time, read func(from, t
 			if isOver {
 				s.old.nextAt = now.Add(mostRest)
 			}
-			return err
+			return false, err
 		}
 	}
 	if now.Before(s.recent.nextAt) {
-		return nil
+		return false, nil
 	}
 	isOver, err := s.recent.step(firstRecent, head, span, read)
 	if isOver {
 		s.rest = min(max(2*s.rest, leastRest), mostRest)
 		s.recent.nextAt = now.Add(s.rest)
 	}
-	return err
+	return isOver, err
 }
 
 func (p *pass) step(first, last, span uint64, read func(from, to uint64) error) (isOver bool, _ error) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -33,7 +33,8 @@ const (
 // Logs only suggest parcels. The Forwarder says what waits of each, and its balance says whether any is missing. The history is
 // searched, newest block first, only while one is. So a start, a reorg and a node that omits logs are all one case.
 type shelf struct {
-	Forwarder
+	bridge.Bridge
+	Log          *slog.Logger
 	destinations []uint64
 	parcels      []*parcel
 	byID         map[common.Hash]*parcel
@@ -48,9 +49,7 @@ type shelf struct {
 	search       search
 
 	// closed has the ledgers whose routes have lately refused a call.
-	closed map[uint64]obstacle
-	// shrink is how often the calls have been halved, after they needed too much gas.
-	shrink  int
+	closed  map[uint64]obstacle
 	metrics *shelfMetrics
 }
 
@@ -60,31 +59,21 @@ type parcel struct {
 	id      common.Hash
 	waiting *big.Int
 	isStale bool // waiting must be read again
-	// passedOver are those that the second Vault would not take, or not at a fee that we pay, and refused those that the token would not pay back.
-	passedOver, refused setback
-	// wasSent means that a call for it may have run. Only the logs up to the head can then say what was passed over.
-	wasSent bool
+	// held is why it cannot go on, and refused are the transfers that the token would not pay back.
+	held    obstacle
+	refused setback
+	// wasOffered means that the second Vault may have passed over what waits. offers counts our own calls that offered it.
+	wasOffered bool
+	offers     int
 	// dueSince is when there was first a call to make for it, or zero.
 	dueSince moment
 }
 
-// setback has the transfers to leave out of calls for a while.
-type setback struct {
-	transfers *big.Int
-	until     time.Time
-	pause     time.Duration
-}
-
-// obstacle is why a second route takes nothing, and when to try it again.
-type obstacle struct {
-	reason string
-	until  time.Time
-}
-
-func newShelf(forwarder Forwarder, destinations []uint64) *shelf {
+func newShelf(route Route, ledger ethrpc.Client, destinations []uint64) *shelf {
 	return &shelf{
-		Forwarder: forwarder, destinations: destinations, byID: map[common.Hash]*parcel{}, closed: map[uint64]obstacle{}, unexplained: new(big.Int),
-		span: firstSpan, metrics: newShelfMetrics(forwarder.Metrics),
+		Bridge: bridge.Bridge{RPC: ledger, End: route.Home}, Log: route.Log, destinations: destinations,
+		byID: map[common.Hash]*parcel{}, closed: map[uint64]obstacle{}, unexplained: new(big.Int),
+		span: firstSpan, metrics: newShelfMetrics(route.Metrics),
 	}
 }
 
@@ -96,11 +85,11 @@ func (s *shelf) doubt() {
 }
 
 // follow does a bounded part of the work of catching up with a head.
-func (s *shelf) follow(ctx context.Context, ledger ethrpc.Client, head ethrpc.Header, now time.Time) error {
+func (s *shelf) follow(ctx context.Context, head ethrpc.Header, now time.Time) error {
 	if !s.hasMore(now) {
 		return nil
 	}
-	balance, err := bridge.View(ctx, ledger, s.Token, head.Hash, dollar.PackBalanceOf(s.Address), dollar.UnpackBalanceOf)
+	balance, err := bridge.View(ctx, s.RPC, s.Token, head.Hash, dollar.PackBalanceOf(s.Forwarder), dollar.UnpackBalanceOf)
 	if err != nil {
 		return fmt.Errorf("read the Forwarder's balance: %w", err)
 	}
@@ -113,7 +102,7 @@ func (s *shelf) follow(ctx context.Context, ledger ethrpc.Client, head ethrpc.He
 		s.doubt() // The gap is left to the search, which stops as soon as nothing is missing.
 		s.readTo = head.Number
 	}
-	err = errors.Join(s.readOn(ctx, ledger, head, now), s.sweep(ctx, ledger, head, now), s.check(ctx, ledger, head))
+	err = errors.Join(s.readOn(ctx, head), s.sweep(ctx, head, now), s.check(ctx, head))
 	s.evict(head, now)
 	if s.readTo == head.Number && !slices.ContainsFunc(s.parcels, func(p *parcel) bool { return p.isStale }) {
 		s.reconcile(balance)
@@ -131,9 +120,17 @@ func (s *shelf) reconcile(balance *big.Int) {
 	case s.isShort:
 		rest.SetUint64(0)
 	case rest.Cmp(s.unexplained) > 0:
-		s.search.restart()
+		s.search.hurry()
+		s.suspect()
 	}
 	s.unexplained = rest
+}
+
+// suspect follows a sign that a node has left out a log. The nodes then vote on logs, and another is believed where they cannot.
+func (s *shelf) suspect() {
+	if nodes, is := s.RPC.(believer); is {
+		nodes.Rotate()
+	}
 }
 
 func (p *parcel) value() (sum protocol.Amount) {
@@ -144,12 +141,12 @@ func (p *parcel) value() (sum protocol.Amount) {
 }
 
 // readOn reads the next page of new logs.
-func (s *shelf) readOn(ctx context.Context, ledger ethrpc.Client, head ethrpc.Header, now time.Time) error {
+func (s *shelf) readOn(ctx context.Context, head ethrpc.Header) error {
 	if s.readTo == head.Number {
 		return nil
 	}
 	to := min(s.readTo+s.span, head.Number)
-	err := s.read(ctx, ledger, s.readTo+1, to, now)
+	err := s.read(ctx, s.readTo+1, to)
 	if err == nil {
 		s.readTo = to
 	}
@@ -157,11 +154,15 @@ func (s *shelf) readOn(ctx context.Context, ledger ethrpc.Client, head ethrpc.He
 }
 
 // sweep reads the next page of the search, while anything is missing.
-func (s *shelf) sweep(ctx context.Context, ledger ethrpc.Client, head ethrpc.Header, now time.Time) error {
+func (s *shelf) sweep(ctx context.Context, head ethrpc.Header, now time.Time) error {
 	if s.unexplained.Sign() == 0 {
 		return nil
 	}
-	return s.search.step(min(s.DeployedAt, head.Number), head.Number, s.span, now, func(from, to uint64) error { return s.read(ctx, ledger, from, to, now) })
+	isOver, err := s.search.step(min(s.DeployedAt, head.Number), head.Number, s.span, now, func(from, to uint64) error { return s.read(ctx, from, to) })
+	if isOver {
+		s.suspect()
+	}
+	return err
 }
 
 // hasMore reports whether follow has more to do at once.
@@ -169,11 +170,8 @@ func (s *shelf) hasMore(now time.Time) bool {
 	return !s.isLevel || (s.unexplained.Sign() > 0 && s.search.isDue(now))
 }
 
-func (s *shelf) read(ctx context.Context, ledger ethrpc.Client, from, to uint64, now time.Time) error {
-	logs, err := ledger.Logs(ctx, ethereum.FilterQuery{
-		FromBlock: new(big.Int).SetUint64(from), ToBlock: new(big.Int).SetUint64(to),
-		Addresses: []common.Address{s.Address}, Topics: [][]common.Hash{{bridge.HeldTopic, bridge.ForwardedTopic, bridge.ReturnedTopic}},
-	})
+func (s *shelf) read(ctx context.Context, from, to uint64) error {
+	logs, isWhole, err := s.ParcelLogs(ctx, from, to)
 	if size := to - from + 1; err != nil || len(logs) > fullPage {
 		s.span, s.calm = max(size/2, 1), calmPages
 	} else if s.calm > 0 {
@@ -182,13 +180,15 @@ func (s *shelf) read(ctx context.Context, ledger ethrpc.Client, from, to uint64,
 		s.span = min(size+size/2+1, maxSpan)
 	}
 	if err != nil {
-		return fmt.Errorf("read the Forwarder's logs of blocks %d to %d: %w", from, to, err)
+		return err
+	} else if !isWhole {
+		s.doubt()
 	}
-	return s.learn(logs, now)
+	return s.learn(logs)
 }
 
 // learn takes a page of logs. A parcel that the page shows to have come and gone is never asked about.
-func (s *shelf) learn(logs []types.Log, now time.Time) error {
+func (s *shelf) learn(logs []types.Log) error {
 	isNew := map[*parcel]bool{}
 	left := func(id common.Hash, transfers *big.Int) *parcel {
 		p := s.byID[id]
@@ -208,8 +208,8 @@ func (s *shelf) learn(logs []types.Log, now time.Time) error {
 				s.parcels, s.byID[id], isNew[p] = append(s.parcels, p), p, true
 			}
 		} else if gone, err := bridge.ParseForwarded(log); err == nil {
-			if p := left(gone.ID, gone.Transfers); p != nil && gone.Waited.Cmp(gone.Transfers) != 0 {
-				p.passedOver = setback{transfers: new(big.Int).AndNot(gone.Waited, gone.Transfers), until: now.Add(offerAgainAfter)}
+			if p := left(gone.ID, gone.Transfers); p != nil {
+				p.wasOffered = true
 			}
 		} else if back, err := bridge.ParseReturned(log); err == nil {
 			left(back.ID, back.Transfers)
@@ -222,15 +222,15 @@ func (s *shelf) learn(logs []types.Log, now time.Time) error {
 }
 
 // check asks the Forwarder what waits of some of the parcels that may have changed.
-func (s *shelf) check(ctx context.Context, ledger ethrpc.Client, head ethrpc.Header) error {
+func (s *shelf) check(ctx context.Context, head ethrpc.Header) error {
 	var stale []*parcel
 	for _, p := range s.parcels {
 		if p.isStale && len(stale) < maxChecks {
 			stale = append(stale, p)
 		}
 	}
-	answers, err := ethrpc.Each(ctx, ledger, len(stale), func(ctx context.Context, i int) (*big.Int, error) {
-		return bridge.View(ctx, ledger, s.Address, head.Hash, bridge.Forwarder.PackWaiting(stale[i].id), bridge.Forwarder.UnpackWaiting)
+	answers, err := ethrpc.Each(ctx, s.RPC, len(stale), func(ctx context.Context, i int) (*big.Int, error) {
+		return s.Waiting(ctx, head.Hash, stale[i].id)
 	})
 	for i, p := range stale {
 		if answers[i] != nil {

@@ -1,30 +1,33 @@
 package onward
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"math/big"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
 )
 
 const (
-	// A second route that has refused a call is tried again after closedFor, and one that is unknown or too costly after unknownFor.
-	closedFor, unknownFor = 5 * time.Second, time.Minute
-	// A refund address that the token has refused is tried again after leastRefusedFor, and then ever less often.
-	leastRefusedFor, mostRefusedFor = 15 * time.Second, 30 * time.Minute
-	// maxShrink halves the largest call down to one parcel, or one transfer.
-	maxShrink = 10
+	// maxTrials is how many parts of one planned call are simulated, beyond those that it takes to single out one parcel.
+	maxTrials = 16
 	// spareGas is added to an estimate, with a quarter of it, since the call may have to fill storage that the head had filled.
 	spareGas = 250_000
+)
+
+// These are the faults of a call that a part of it may not have.
+var (
+	errTooCostly  = errors.New("its Vault asks more for a transfer than max_vault_fee_gwei allows")
+	errPassedOver = errors.New("its Vault does not take a transfer that is below its minimum, or to one of the bridge's contracts")
+	errNoCoin     = errors.New("the key has too little coin for the gas and the fees; send it more")
+	errTooLarge   = errors.New("the call needs more gas than a transaction may have")
 )
 
 // trial is a call that has been simulated at the head.
@@ -34,31 +37,134 @@ type trial struct {
 	fee   *big.Int // the second Vault's, in the native coin
 	gas   uint64
 	err   error
+	// isSingledOut means that the error is true of each of its parcels alone.
+	isSingledOut bool
 	// unpayable are the transfers that cannot be given back.
 	unpayable *big.Int
 }
 
-// simulate may run beside others.
-func (c *Carrier) simulate(ctx context.Context, planned call) trial {
+// rehearsal finds out which parts of one planned call can be sent. It changes nothing, and may run beside others.
+//
+// No parcel may hold up another. So a call that fails is halved until its parts pass, or the parcels at fault stand alone.
+type rehearsal struct {
+	*Carrier
+	coin   *big.Int // the key's
+	maxGas uint64
+	terms  *terms // nil until they matter
+	trials int
+}
+
+func (r *rehearsal) try(ctx context.Context, planned call) []trial {
+	r.trials++
 	t := trial{call: planned, input: planned.data(), fee: new(big.Int)}
-	estimate := func() {
-		t.gas, t.err = c.options.Ledger.EstimateGas(ctx, c.message(planned.from, t.input, t.fee), c.head.Hash)
-		t.err = bridge.Explain(t.err)
-	}
-	estimate()
-	if revert, _ := errors.AsType[bridge.Revert](t.err); revert.Name == "WrongFee" && len(revert.Values) == 2 {
-		t.fee, _ = revert.Values[1].(*big.Int)
-		// SECURITY: the second route names the fee, and could keep all that it is sent.
-		if !c.mayPay(t.fee, t.size()) {
-			t.err = feeError{t.fee, t.size()}
-			return t
+	r.estimate(ctx, &t)
+	fee := feeAskedBy(t.err)
+	if t.back == nil && (fee != nil || t.err == nil && slices.ContainsFunc(t.parcels, func(p *parcel) bool { return p.wasOffered })) {
+		kept, left, err := r.screen(ctx, planned)
+		switch {
+		case err != nil:
+			return []trial{{call: planned, err: err}}
+		case len(kept.parcels) == 0:
+			return left
+		case len(kept.parcels) < len(planned.parcels):
+			return append(left, r.try(ctx, kept)...)
 		}
-		estimate()
 	}
-	if planned.back != nil && ethrpc.IsRevert(t.err) {
-		t.unpayable, t.err = c.findUnpayable(ctx, planned)
+	if fee != nil {
+		// SECURITY: the second route names the fee, whatever its terms say, and could keep all that it is sent.
+		if t.fee, t.err = fee, errTooCostly; r.mayPay(fee, t.size()) {
+			r.estimate(ctx, &t)
+		}
 	}
-	return t
+	if t.err == nil && r.costOf(t).Cmp(r.coin) > 0 {
+		t.err = errNoCoin
+	}
+
+	switch first, second, canSplit := t.halves(); {
+	case t.back != nil && ethrpc.IsRevert(t.err):
+		t.unpayable, t.err = r.findUnpayable(ctx, planned)
+	case !mayBeOfAPart(t.err):
+	case !canSplit:
+		t.isSingledOut = true
+	default:
+		trials := r.try(ctx, first)
+		if r.trials < maxTrials {
+			return append(trials, r.try(ctx, second)...)
+		}
+		return append(trials, trial{call: second, err: t.err})
+	}
+	return []trial{t}
+}
+
+// estimate sets a trial's gas, or its error.
+func (r *rehearsal) estimate(ctx context.Context, t *trial) {
+	message := r.message(t.from, t.input, t.fee)
+	gas, err := r.options.Ledger.EstimateGas(ctx, message, r.head.Hash)
+	if err == nil && gas > r.maxGas { // Of two estimates the higher is taken, so one node could otherwise stop every call.
+		message.Gas = r.maxGas
+		if _, err = r.options.Ledger.Call(ctx, message, r.head.Hash); err != nil {
+			err = cmp.Or(r.sender.OutOfCoin(), errTooLarge) // A refusal for want of coin lowers maxGas too.
+		}
+	}
+	switch t.gas, t.err = min(min(gas, r.maxGas)/4*5+spareGas, r.maxGas), bridge.Explain(err); {
+	case ethrpc.IsOutOfGas(err):
+		t.err = errTooLarge
+	case ethrpc.IsUnaffordable(err), errors.Is(err, txmgr.ErrTooMuchGas):
+		t.err = errNoCoin
+	}
+}
+
+// screen parts a call by the second Vault's terms. It keeps the parcels that are worth offering, as far as the key's coin goes.
+func (r *rehearsal) screen(ctx context.Context, planned call) (kept call, left []trial, err error) {
+	if r.terms == nil {
+		if r.terms, err = readTerms(ctx, planned.from.Bridge, r.head.Hash, planned.chainID()); err != nil {
+			return call{}, nil, err
+		}
+	}
+	leave := func(p *parcel, cause error) {
+		i := slices.IndexFunc(left, func(t trial) bool { return errors.Is(t.err, cause) })
+		if i < 0 {
+			i, left = len(left), append(left, trial{call: call{from: planned.from}, err: cause, isSingledOut: true})
+		}
+		left[i].parcels = append(left[i].parcels, p)
+	}
+	kept.from = planned.from
+	spent := new(big.Int)
+	for _, p := range planned.parcels {
+		isWanted := true
+		if p.wasOffered {
+			if isWanted, err = r.terms.takesAny(ctx, p); err != nil {
+				return call{}, nil, err
+			}
+		}
+		switch sum, highest := r.terms.fees(p); {
+		case !isWanted:
+			leave(p, errPassedOver)
+		case r.options.MaxVaultFee != nil && highest.Cmp(r.options.MaxVaultFee) > 0:
+			leave(p, errTooCostly)
+		case new(big.Int).Add(spent, sum).Cmp(r.coin) > 0:
+			leave(p, errNoCoin)
+		default:
+			kept.parcels, spent = append(kept.parcels, p), spent.Add(spent, sum)
+		}
+	}
+	return kept, left, nil
+}
+
+// feeAskedBy returns the fee for want of which a call has reverted, or nil.
+func feeAskedBy(err error) (fee *big.Int) {
+	if revert, _ := errors.AsType[bridge.Revert](err); revert.Name == "WrongFee" && len(revert.Values) == 2 {
+		fee, _ = revert.Values[1].(*big.Int)
+	}
+	return fee
+}
+
+// mayBeOfAPart reports whether a part of a call that has failed could pass. The token's reasons to revert are unknown, so any may.
+func mayBeOfAPart(err error) bool {
+	if revert, _ := errors.AsType[bridge.Revert](err); ethrpc.IsRevert(err) {
+		return !slices.Contains([]string{"NoRoute", "BridgePaused", "WrongPhase", "DepositsClosed", "WindingDown", "NothingWaiting"}, revert.Name)
+	}
+	return errors.Is(err, errTooLarge) || errors.Is(err, errNoCoin) || errors.Is(err, errTooCostly)
 }
 
 // mayPay reports whether a Vault's fee for some transfers is within the limit, which leaves out the wei that repairs have added.
@@ -71,25 +177,19 @@ func (c *Carrier) mayPay(fee *big.Int, transfers int) bool {
 	return fee.Cmp(each.Mul(each, big.NewInt(int64(transfers)))) <= 0
 }
 
-type feeError struct {
-	fee       *big.Int
-	transfers int
-}
-
-func (e feeError) Error() string {
-	return fmt.Sprintf("its Vault asks %s wei for %d transfers, which is more than max_vault_fee_gwei allows", e.fee, e.transfers)
-}
+// costOf returns the coin that the key needs to send a call.
+func (c *Carrier) costOf(t trial) *big.Int { return new(big.Int).Add(t.fee, c.sender.Cost(t.gas)) }
 
 func (c *Carrier) message(s *shelf, input []byte, value *big.Int) ethereum.CallMsg {
-	return ethereum.CallMsg{From: c.sender.Address(), To: &s.Address, Data: input, Value: value}
+	return ethereum.CallMsg{From: c.sender.Address(), To: &s.Forwarder, Data: input, Value: value}
 }
 
 // findUnpayable tries each transfer of a call that has reverted. If each can be paid alone, it returns all but the first.
-func (c *Carrier) findUnpayable(ctx context.Context, failed call) (*big.Int, error) {
+func (r *rehearsal) findUnpayable(ctx context.Context, failed call) (*big.Int, error) {
 	bits, unpayable := setBits(failed.back), new(big.Int)
-	areRefused, err := ethrpc.Each(ctx, c.options.Ledger, len(bits), func(ctx context.Context, i int) (bool, error) {
+	areRefused, err := ethrpc.Each(ctx, r.options.Ledger, len(bits), func(ctx context.Context, i int) (bool, error) {
 		alone := call{failed.from, failed.parcels, new(big.Int).Lsh(common.Big1, uint(bits[i]))}
-		_, err := c.options.Ledger.Call(ctx, c.message(failed.from, alone.data(), nil), c.head.Hash)
+		_, err := r.options.Ledger.Call(ctx, r.message(failed.from, alone.data(), nil), r.head.Hash)
 		if ethrpc.IsRevert(err) {
 			return true, nil
 		}
@@ -108,74 +208,3 @@ func (c *Carrier) findUnpayable(ctx context.Context, failed call) (*big.Int, err
 	}
 	return unpayable, nil
 }
-
-// judge learns from a trial, and reports whether its call can be sent. An error says nothing about the call.
-func (c *Carrier) judge(t *trial, maxGas uint64, now time.Time) (passed bool, _ error) {
-	s, first := t.from, t.parcels[0]
-	_, isCostly := errors.AsType[feeError](t.err)
-	switch {
-	case t.unpayable != nil:
-		first.isStale, s.isLevel = true, false // A rival may have given them back.
-		if first.refuse(t.unpayable, now) {
-			s.Log.Warn("the token will not pay some refund addresses; they stay owed", "parcel", first.id, "transfers", len(setBits(t.unpayable)))
-		}
-	case ethrpc.IsOutOfGas(t.err) || (t.err == nil && t.gas > maxGas):
-		if s.shrink < maxShrink {
-			s.shrink, c.hasMore = s.shrink+1, true
-		} else if t.back != nil {
-			first.refuse(t.back, now)
-		} else {
-			s.close(t.chainID(), fmt.Errorf("one parcel needs over %d gas", maxGas), now, unknownFor)
-		}
-	case isCostly:
-		// Each lane has its own fee, so the parcels of the lower lanes may still go.
-		top := slices.MaxFunc(t.parcels, func(a, b *parcel) int { return a.Lane - b.Lane })
-		for _, p := range t.parcels {
-			if p.Lane == top.Lane {
-				p.passedOver = setback{transfers: p.waiting, until: now.Add(unknownFor)}
-			}
-		}
-		s.close(t.chainID(), t.err, now, 0)
-		c.hasMore = true
-	case ethrpc.IsRevert(t.err):
-		pause := closedFor
-		switch revert, _ := errors.AsType[bridge.Revert](t.err); revert.Name {
-		case "NoRoute":
-			pause = unknownFor
-		case "NothingWaiting":
-			s.doubt()
-			s.isLevel = false
-		}
-		s.close(t.chainID(), t.err, now, pause)
-	case t.err != nil:
-		return false, fmt.Errorf("simulate a call of the Forwarder %s: %w", s.Address, t.err)
-	default:
-		t.gas = min(t.gas+t.gas/4+spareGas, maxGas)
-		return true, nil
-	}
-	return false, nil
-}
-
-// refuse sets some transfers back, and reports whether they are the parcel's first.
-func (p *parcel) refuse(transfers *big.Int, now time.Time) (isFirst bool) {
-	r := &p.refused
-	if now.Before(r.until) {
-		r.transfers = new(big.Int).Or(r.transfers, transfers)
-		return false
-	}
-	isFirst, r.pause = r.pause == 0, min(max(2*r.pause, leastRefusedFor), mostRefusedFor)
-	r.transfers, r.until = transfers, now.Add(r.pause)
-	return isFirst
-}
-
-// close leaves a ledger's parcels to wait, until its route takes them or their hour is over.
-func (s *shelf) close(chainID uint64, cause error, now time.Time, pause time.Duration) {
-	maps.DeleteFunc(s.closed, func(_ uint64, o obstacle) bool { return o.isOver(now) })
-	if _, isKnown := s.closed[chainID]; !isKnown {
-		s.Log.Warn("onward transfers wait for their second route, and go back if that takes an hour", "chain_id", chainID, "reason", cause)
-	}
-	s.closed[chainID] = obstacle{cause.Error(), now.Add(pause)}
-}
-
-// isOver reports that the route has had time to refuse again, and has not.
-func (o obstacle) isOver(now time.Time) bool { return now.Sub(o.until) > 2*unknownFor }

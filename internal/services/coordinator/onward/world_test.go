@@ -46,6 +46,9 @@ type world struct {
 	receipts map[common.Hash]ethrpc.Receipt
 	minTip   int64
 	logsErr  error
+	maxLogs  int // in a reply, unless it is zero
+	// refuse can fail an estimate.
+	refuse func(ethereum.CallMsg) error
 	// succeeded and reverted count the carriers' transactions, and requests and queries their calls and log queries.
 	succeeded, reverted, requests, queries int
 }
@@ -55,9 +58,8 @@ func newWorld(t *testing.T, change func(protocol.Side, *bridge.Settings)) *world
 	w := &world{T: t, clock: bridgetest.Start, pool: map[common.Address]map[uint64]*types.Transaction{}, receipts: map[common.Hash]ethrpc.Receipt{}}
 	w.routes = must.Get(evmtest.NewRoutes(&w.clock, change, "brindle", "cedar", "dunlin"))
 	w.home = w.routes[0].Nodes[protocol.Ashgrove]
-	for _, holder := range []common.Address{evmtest.Key("carrier", 0).Address(), evmtest.Key("carrier", 1).Address()} {
-		w.must(w.home.Mine(evmtest.Tx{Effect: func(s *state.StateDB) { s.SetBalance(holder, uint256.NewInt(10*params.Ether), 0) }}))
-	}
+	w.setCoin(0, 10*params.Ether)
+	w.setCoin(1, 10*params.Ether)
 	w.must(w.routes[0].Fund(protocol.Brindle, alice, 200_000*protocol.Unit))
 	w.start(0)
 	return w
@@ -68,6 +70,11 @@ func (w *world) must(err error) {
 	must.NoError(w.T, err)
 }
 
+func (w *world) setCoin(carrier int, wei uint64) {
+	holder := evmtest.Key("carrier", carrier).Address()
+	w.must(w.home.Mine(evmtest.Tx{Effect: func(s *state.StateDB) { s.SetBalance(holder, uint256.NewInt(wei), 0) }}))
+}
+
 // start starts the nth carrier, or starts it again. All but the first are standbys.
 func (w *world) start(n int, changes ...func(*Options)) {
 	options := Options{
@@ -75,7 +82,7 @@ func (w *world) start(n int, changes ...func(*Options)) {
 		Destinations: []uint64{2, toCedar, toDunlin}, MaxVaultFee: big.NewInt(1_000 * params.GWei), Standby: n > 0, Patience: 2 * time.Second,
 	}
 	for _, route := range w.routes {
-		options.Forwarders = append(options.Forwarders, ForwarderOf(route.Ashgrove, slog.New(slog.DiscardHandler), nil))
+		options.Routes = append(options.Routes, Route{Home: route.Ashgrove, Log: slog.New(slog.DiscardHandler)})
 	}
 	for _, change := range changes {
 		change(&options)
@@ -197,11 +204,29 @@ func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log
 	if n.w.queries++; n.w.logsErr != nil {
 		return nil, n.w.logsErr
 	}
-	return n.Client.Logs(ctx, query)
+	logs, err := n.Client.Logs(ctx, query)
+	if n.w.maxLogs > 0 && len(logs) > n.w.maxLogs {
+		return nil, errors.New("query returned too many results")
+	}
+	return logs, err
+}
+
+var errNoFunds = errors.New("insufficient funds for gas * price + value")
+
+func (n node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	if call.Value.Cmp(n.w.home.Tip().State.GetBalance(call.From).ToBig()) > 0 {
+		return 0, errNoFunds
+	} else if n.w.refuse != nil && n.w.refuse(call) != nil {
+		return 0, n.w.refuse(call)
+	}
+	return n.Client.EstimateGas(ctx, call, at)
 }
 
 func (n node) Send(_ context.Context, tx *types.Transaction) error {
 	from := must.Get(types.Sender(types.LatestSignerForChainID(common.Big1), tx))
+	if tx.Cost().Cmp(n.w.home.Tip().State.GetBalance(from).ToBig()) > 0 {
+		return errNoFunds
+	}
 	if n.w.pool[from] == nil {
 		n.w.pool[from] = map[uint64]*types.Transaction{}
 	}

@@ -28,10 +28,10 @@ func carryOnward(svc *daemon.Service, routes []Route, config coordinator.Config)
 	}
 	for _, route := range routes {
 		if route.Ashgrove.Forwarder != (common.Address{}) {
-			options.Forwarders = append(options.Forwarders, onward.ForwarderOf(route.Ashgrove, route.Log, daemon.Unlabelled(route.Metrics)))
+			options.Routes = append(options.Routes, onward.Route{Home: route.Ashgrove, Log: route.Log, Metrics: daemon.Unlabelled(route.Metrics)})
 		}
 	}
-	if len(options.Forwarders) == 0 {
+	if len(options.Routes) == 0 {
 		return nil
 	}
 	for _, route := range svc.Network {
