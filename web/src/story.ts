@@ -1,6 +1,6 @@
 // Turns a transfer into the words and steps that a customer sees. It does no I/O.
 import type { Schemas, Transfer } from '@trestle/sdk'
-import { destinationName, dollars, lastName, ledgerNames, sourceName } from './format.ts'
+import { destinationName, dollars, lastName, ledgerNames, moment, sourceName } from './format.ts'
 import type { Tone } from './parts/states.tsx'
 
 export type Step = {
@@ -41,6 +41,19 @@ const holds: Partial<Record<NonNullable<Transfer['reason']>, string>> = {
   repair: 'Waiting for a repair',
 }
 
+/** Why an onward transfer's second route will not take it: a label, and what to say of that route. */
+const obstacles: Record<NonNullable<Schemas['Onward']['obstacle']>, [string, string]> = {
+  pause: ['Paused', 'is paused'],
+  closed: ['Route closed', 'takes no more transfers'],
+  minimum: ['Below the minimum', 'has a minimum above this amount'],
+  recipient: ['Recipient refused', 'cannot pay this recipient'],
+}
+
+/** Why a transfer's wait is unusual, if it is. */
+function holdOf({ reason, onward }: Transfer): string | undefined {
+  return reason === 'forward' && onward?.obstacle ? obstacles[onward.obstacle][0] : reason && holds[reason]
+}
+
 const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
   paid: ['Delivered before a repair', 'good'],
   refunded: ['Turned back before a repair', 'warn'],
@@ -50,13 +63,14 @@ const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
 
 const refundHeld = 'Refund held for the sender'
 
-export function labelOf({ stage, kind, refund, reason, late, void: voided, paid_by: paidBy, fill }: Transfer): [string, Tone] {
+export function labelOf(transfer: Transfer): [string, Tone] {
+  const { stage, kind, refund, late, void: voided, paid_by: paidBy, fill } = transfer
   if (paidBy) return ['Replaced', 'busy']
   if (fill) return refund ? ['Delivered and refunded', 'good'] : stages.repaid // The recipient keeps a fill, whatever follows.
   const isReturn = kind === 'refund' || refund !== undefined
   if (isReturn && (voided?.outcome ?? stage) === 'owed') return [refundHeld + (voided ? ' before a repair' : ''), 'warn']
   if (voided) return voids[voided.outcome]
-  const hold = stage !== 'held' && reason && holds[reason]
+  const hold = stage !== 'held' && holdOf(transfer)
   if (hold) return [hold, 'warn']
   return late && stages[stage][1] === 'busy' ? ['Late', 'warn'] : stages[stage]
 }
@@ -87,6 +101,10 @@ export function summaryOf(transfer: Transfer): string {
   }
   if (stage === 'held') {
     return `${sourceName('deposits')} and ${sourceName('payouts')} disagree about the transfers in this lane, so this one is on hold until they agree again or the bridge is repaired. Do not send it again under a new reference.`
+  }
+  if (onward?.obstacle && onward.forward_by) {
+    const cause = `The route to ${lastName(transfer)} ${obstacles[onward.obstacle][1]}.`
+    return `${cause} Unless that changes by ${moment(onward.forward_by)}, the money goes to its refund address on ${ledgerNames.ashgrove}.`
   }
   const paid = paidOut ? `${dollars(paidOut)}, the wind-down's share of ${dollars(amount)},` : dollars(amount)
   if (stage === 'minted' || stage === 'released' || stage === 'arrived') return `${paid} has arrived on ${lastName(transfer)}.`
@@ -146,9 +164,11 @@ function goingOn(transfer: Transfer): Step[] {
     time,
   })
   if (returned || reason === 'return') return [back(returned ? 'Returned as dollars' : 'Return as dollars', returned?.time)]
+  const obstacle = onward.obstacle && obstacles[onward.obstacle][0]
   const sentOn: Step = {
     title: `${forwarded ? 'Sent' : 'Going'} on to ${last}`,
-    state: forwarded ? 'done' : 'later',
+    state: forwarded ? 'done' : reason === 'forward' && obstacle ? 'held' : 'later',
+    detail: obstacle,
     time: forwarded?.time,
   }
   if (stage === 'arrived') return [sentOn, { title: `Delivered on ${last}`, state: 'done', time: deposit?.destination?.time }]

@@ -91,6 +91,15 @@ await play({
     }))
     await see(page, 'Returned as dollars on Ashgrove')
     assert.equal(await page.getByText('back with its sender on Cedar').count(), 0)
+    await page.getByRole('link', { name: 'Send', exact: true }).click()
+    await showAs(page, onwardId, ({ onward }) => ({
+      stage: 'forwarding',
+      reason: 'forward',
+      final: false,
+      onward: onward && { ...onward, obstacle: 'pause', forwarded: undefined, deposit: undefined },
+    }))
+    await page.getByRole('heading', { name: '$7.00 Paused' }).waitFor()
+    await see(page, 'The route to Brindle is paused.')
     await page.unrouteAll({ behavior: 'ignoreErrors' })
   },
 }).finally(() => browser.close())

@@ -166,7 +166,7 @@ func (n *twoRoutes) expectSame(indexed Transfer) {
 	plain := func(t Transfer) (fields any) {
 		t.FirstLeg = "" // The client does not look for it.
 		must.NoError(n.t, json.Unmarshal(marshal(t), &fields))
-		return withoutKeys(fields, "time", "fee_wei", "late", "expected_at")
+		return withoutKeys(fields, "time", "fee_wei", "late", "expected_at", "obstacle")
 	}
 	shown := n.base.routes.servers[read.Route].render(&index.Transfer{Transfer: read})
 	if !reflect.DeepEqual(plain(shown), plain(indexed)) {
@@ -369,6 +369,56 @@ func TestAnOnwardTransferIsFollowedByOneIDToItsOneEnd(t *testing.T) {
 		if left := fetch[TransferPage](n.base.replica, "/v1/transfers").Transfers; len(left) != 0 {
 			t.Errorf("%+v are left", left)
 		}
+	})
+}
+
+func TestAnOnwardTransferThatWaitsIsLateAndSaysWhy(t *testing.T) {
+	eachNetwork(t, func(t *testing.T, n *twoRoutes) {
+		tick := func(seconds int) {
+			for range seconds {
+				n.home.Wait(1)
+				for _, node := range []*evmtest.Node{n.home, n.base.Brindle, n.cedar.Brindle} {
+					node.Pass(1)
+				}
+			}
+		}
+		want := func(tx, state string, isLate bool, obstacle string) Transfer {
+			t.Helper()
+			got := n.expect(tx, state)[0]
+			listed := slices.ContainsFunc(fetch[TransferPage](n.base.replica, "/v1/transfers?late=true").Transfers, func(t Transfer) bool { return t.ID == got.ID })
+			if got.IsLate != isLate || listed != isLate || got.Onward.Obstacle != obstacle || got.ExpectedAt.IsZero() != (isLate || obstacle != "") {
+				t.Errorf("listed as late: %t, and it is %s", listed, marshal(got))
+			}
+			return got
+		}
+		for _, s := range []*served{n.base, n.cedar} {
+			for _, tally := range s.tallies {
+				for _, member := range s.ledgers[protocol.Ashgrove].tip().State.Signers {
+					tally.feeds = append(tally.feeds, feedState{SignerHealth: SignerHealth{State: string(protocol.Signing)}, address: member, height: 1 << 30})
+				}
+			}
+		}
+		tick(10)
+		tx := n.burnOnward(carol, pay(bob, 1))
+		want(tx, "confirming depth", false, "")
+		parcel := n.hold()
+		if got := want(tx, "forwarding forward", false, ""); !got.ExpectedAt.After(got.Destination.Time) {
+			t.Errorf("it is expected at %s", got.ExpectedAt)
+		}
+		tick(40)
+		want(tx, "forwarding forward", true, "")
+		must.NoError(t, n.base.ends.Forward(parcel))
+		want(tx, "forwarding depth", false, "")
+		tick(40)
+		want(tx, "forwarding quorum", true, "")
+
+		n.mine(n.home, evmtest.Tx{From: n.cedar.ends.Admin.Address(), To: n.cedar.contracts.Ashgrove.Bridge, Data: bridge.Endpoint.PackPause()})
+		tx = n.burnOnward(carol, pay(bob, 2))
+		n.hold()
+		want(tx, "forwarding forward", false, "pause")
+		n.mine(n.home, evmtest.Tx{From: n.cedar.ends.Admin.Address(), To: n.cedar.contracts.Ashgrove.Bridge, Data: bridge.Endpoint.PackCloseDeposits()})
+		tick(40)
+		want(tx, "forwarding forward", true, "closed")
 	})
 }
 

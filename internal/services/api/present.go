@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"math/big"
+	"time"
 
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
@@ -13,10 +14,13 @@ import (
 type presenter struct {
 	*server
 	blocks    index.Tips
-	forecasts [2]*forecast // by source, once needed
+	forecasts [2]*forecast          // by source, once needed
+	seconds   map[uint64]*presenter // of the routes by which onward burns go on, by chain ID
 }
 
-func (s *server) newPresenter(tips index.Tips) *presenter { return &presenter{server: s, blocks: tips} }
+func (s *server) newPresenter(tips index.Tips) *presenter {
+	return &presenter{server: s, blocks: tips, seconds: map[uint64]*presenter{}}
+}
 
 func (p *presenter) event(c index.Change) Event {
 	event := Event{ID: c.ID, Type: string(c.Kind), Route: p.route.Name, Ledger: c.Side.String(), LedgerName: p.route.Ledger(c.Side), Block: c.Block, BlockHash: c.BlockHash}
@@ -33,18 +37,32 @@ func (p *presenter) event(c index.Change) Event {
 
 // present renders a transfer together with its expected delivery time.
 func (p *presenter) present(t *index.Transfer) Transfer {
-	shown, leg := p.render(t), cmp.Or(t.Refund, &t.Transfer)
-	if t.Onward == nil && (leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready) {
-		source := leg.Direction.Source()
-		if p.forecasts[source] == nil {
-			p.forecasts[source] = new(p.forecast(leg.Direction, p.blocks))
-		}
-		shown.ExpectedAt = p.forecasts[source].delivery(leg)
+	shown := p.render(t)
+	if t.Onward == nil {
+		shown.ExpectedAt = p.delivery(cmp.Or(t.Refund, &t.Transfer))
+	} else if !t.Ended() {
+		p.foresee(t, &shown)
 	}
 	if t.Refund != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt
 	}
 	return shown
+}
+
+// delivery returns when one leg should be delivered, or zero if it is not on its way or that cannot be predicted.
+func (p *presenter) delivery(leg *transfer.Transfer) time.Time {
+	if leg.Stage != transfer.Confirming && leg.Stage != transfer.Signing && leg.Stage != transfer.Ready {
+		return time.Time{}
+	}
+	return p.forecastOf(leg.Direction).delivery(leg)
+}
+
+func (p *presenter) forecastOf(direction protocol.Direction) *forecast {
+	source := direction.Source()
+	if p.forecasts[source] == nil {
+		p.forecasts[source] = new(p.forecast(direction, p.blocks))
+	}
+	return p.forecasts[source]
 }
 
 func (s *server) render(t *index.Transfer) Transfer {
@@ -66,7 +84,7 @@ func (s *server) render(t *index.Transfer) Transfer {
 	if o := t.Onward; o != nil {
 		shown.Onward = &Onward{ChainID: o.ChainID, ForwardBy: o.ForwardBy, Forwarded: s.renderTx(protocol.Ashgrove, o.Forwarded), Returned: s.renderTx(protocol.Ashgrove, o.Returned)}
 		if leg := o.Deposit; leg != nil {
-			shown.Onward.Deposit, shown.Onward.AsOf = new(s.routes.servers[leg.Route].render(&index.Transfer{Transfer: *leg})), &SecondAsOf{leg.AsOf}
+			shown.Onward.Deposit, shown.Onward.AsOf = new(s.routes.servers[leg.Route].render(&index.Transfer{Transfer: *leg, IsLate: t.IsLate})), &SecondAsOf{leg.AsOf}
 		}
 	}
 	return shown

@@ -52,8 +52,8 @@ type Transfer struct {
 	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,backing,wind_down,repair,forward,return,route" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
-	IsLate      bool            `json:"late,omitempty" doc:"It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered."`
-	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent for an onward burn, if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
+	IsLate      bool            `json:"late,omitempty" doc:"It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered. An onward burn is also late once it has been in the Forwarder for that long, and while its second leg is late."`
+	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
 	Route      string             `json:"route,omitempty" example:"cedar" doc:"Absent for a transaction that is pending or has failed, and is known only to the nodes."`
 	Direction  protocol.Direction `json:"direction" enum:"deposits,payouts"`
@@ -101,6 +101,7 @@ type Fill struct {
 type Onward struct {
 	ChainID   uint64      `json:"chain_id" doc:"That of the last ledger."`
 	ForwardBy time.Time   `json:"forward_by,omitzero" doc:"The last time at which it can go on. Absent unless the Forwarder has been paid."`
+	Obstacle  string      `json:"obstacle,omitempty" enum:"pause,closed,minimum,recipient" doc:"Why the second route would not take it now, if it has not gone on and the replica can tell. That route is paused, or takes no more deposits, or the amount is below its minimum, or the recipient is one of its contracts. If that lasts until forward_by, it goes back."`
 	Forwarded *Tx         `json:"forwarded,omitempty" doc:"The transaction that sent it on."`
 	Returned  *Tx         `json:"returned,omitempty" doc:"The transaction in which the Forwarder paid its refund address."`
 	Deposit   *Transfer   `json:"deposit,omitempty" doc:"The second leg. Absent until it is forwarded, and while the reason is route."`

@@ -956,6 +956,11 @@ export interface components {
             forward_by?: string;
             /** @description The transaction that sent it on. */
             forwarded?: components["schemas"]["Tx"];
+            /**
+             * @description Why the second route would not take it now, if it has not gone on and the replica can tell. That route is paused, or takes no more deposits, or the amount is below its minimum, or the recipient is one of its contracts. If that lasts until forward_by, it goes back.
+             * @enum {string}
+             */
+            obstacle?: "pause" | "closed" | "minimum" | "recipient";
             /** @description The transaction in which the Forwarder paid its refund address. */
             returned?: components["schemas"]["Tx"];
         };
@@ -1289,7 +1294,7 @@ export interface components {
             direction: "deposits" | "payouts";
             /**
              * Format: date-time
-             * @description When it should end, which is in the past if it is slightly overdue. Absent for an onward burn, if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers.
+             * @description When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers.
              */
             expected_at?: string;
             /** @description Where the money is and what comes next, in words for a customer. */
@@ -1312,7 +1317,7 @@ export interface components {
             id?: string;
             /** @enum {string} */
             kind?: "deposit" | "burn" | "refund";
-            /** @description It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered. */
+            /** @description It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered. An onward burn is also late once it has been in the Forwarder for that long, and while its second leg is late. */
             late?: boolean;
             /** @description The parts of ref, if it is a numbered reference. */
             numbered?: components["schemas"]["Numbered"];

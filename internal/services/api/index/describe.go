@@ -18,7 +18,8 @@ type Transfer struct {
 	transfer.Transfer
 	// FeeWei is nil for a refund, and if the index does not know the fee.
 	FeeWei *big.Int
-	// IsLate means that it, or its refund, has been final for over LateAfter and is not delivered.
+	// IsLate means that it, or its refund, has been final for over LateAfter and is not delivered. An onward burn
+	// is late if either leg is, or if it has been in the Forwarder for that long.
 	IsLate bool
 
 	// unqueued has the facts of a transaction that is in no outbox.
@@ -89,8 +90,12 @@ func (r *records) describeQueued(sent *gather.Sent) (_ *Transfer, err error) {
 	if t.Transfer, err = gather.Describe(r.ctx, r.way(source), sent, r); err != nil {
 		return nil, err
 	}
-	if t.IsLate, t.isPruned = r.isRefundLate && t.Refund != nil, r.isLegPruned; !r.isVersion1 && !t.Ended() && t.Destination == nil {
+	switch t.IsLate, t.isPruned = r.isRefundLate && t.Refund != nil || r.isLegLate, r.isLegPruned; {
+	case r.isVersion1 || t.Ended():
+	case t.Destination == nil:
 		t.IsLate = r.isLate(r.entry)
+	case t.Reason == transfer.ForForward || t.Reason == transfer.ForReturn:
+		t.IsLate = r.isLateSince(t.Destination.Time)
 	}
 	if t.Stage == transfer.Held && !sent.Tx.Confirmations.Reached() {
 		err = r.checkLag(source, sent.Lane)

@@ -137,6 +137,7 @@ func (r *records) Passage(_ context.Context, held protocol.Amount, into *transfe
 	if second := r.neighbour(route); second != nil {
 		leg, err := second.onwardDeposit(passage.Place, r.crossingOf(r.entry.Entry, held, int(passage.amount)))
 		if r.isLegPruned = errors.Is(err, ErrPruned); leg != nil {
+			r.isLegLate = leg.IsLate
 			into.Deposit, leg.AsOf, leg.FirstLeg = &leg.Transfer, second.Tips.AsOf(), r.id().On(r.store.route)
 		}
 	}

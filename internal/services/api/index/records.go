@@ -22,6 +22,7 @@ type records struct {
 	// These are what the description has no place for.
 	isRefundLate bool
 	isUnknown    bool // what became of a debt of version 1
+	isLegLate    bool
 	isLegPruned  bool // by the second route's index
 }
 

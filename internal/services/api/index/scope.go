@@ -20,7 +20,7 @@ var Stages = []transfer.Stage{
 }
 
 var (
-	lateStages     = []transfer.Stage{transfer.Signing, transfer.Ready, transfer.Held, transfer.Refunding}
+	lateStages     = []transfer.Stage{transfer.Signing, transfer.Ready, transfer.Held, transfer.Forwarding, transfer.Refunding}
 	prunedStages   = []transfer.Stage{transfer.Minted, transfer.Released, transfer.Repaid, transfer.Arrived, transfer.Refunded, transfer.Voided}
 	version1Stages = append([]transfer.Stage{transfer.Reorged, transfer.Owed, Unknown}, prunedStages...)
 )
@@ -39,11 +39,15 @@ func (h Horizon) MayHide(q Query) bool {
 	return periodOf(q.Period).from < h.Time && q.allows(prunedStages...)
 }
 
-// isLate reports whether an entry that waits for its delivery has been final for too long, by the newer of the two ledgers' blocks.
+// isLate reports whether an entry that waits for its delivery has been final for too long.
 func (s *Snapshot) isLate(sent *Sent) bool {
-	source, now := sent.Pos.Side(), max(s.Tips[protocol.Ashgrove].Time, s.Tips[protocol.Brindle].Time)
-	return s.isConfirmed(sent) &&
-		Clock(now).Sub(s.histories[source].FinalAt(s.Tips[source].State.Finality(), sent.Lane, sent.Pos.Block(), Clock(sent.Time))) > LateAfter
+	source := sent.Pos.Side()
+	return s.isConfirmed(sent) && s.isLateSince(s.histories[source].FinalAt(s.Tips[source].State.Finality(), sent.Lane, sent.Pos.Block(), Clock(sent.Time)))
+}
+
+// isLateSince reports whether a wait has lasted too long, by the newer of the two ledgers' blocks.
+func (s *Snapshot) isLateSince(began time.Time) bool {
+	return Clock(max(s.Tips[protocol.Ashgrove].Time, s.Tips[protocol.Brindle].Time)).Sub(began) > LateAfter
 }
 
 // scope is the entries from a time on that lie before each side's key.
@@ -97,7 +101,7 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 		}
 		add(list, likely, s)
 		for by, stages := range rareStages {
-			if list.key = rareKey(by, *list.account); q.allows(stages...) && !q.IsLate || (by == bySkipped && hasHeldRefunds) {
+			if list.key = rareKey(by, *list.account); q.allows(stages...) && (!q.IsLate || by == byOnward) || (by == bySkipped && hasHeldRefunds) {
 				add(list, all, s)
 			}
 		}
