@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IControls} from "../../src/interfaces/IControls.sol";
+import {IDelivery} from "../../src/interfaces/IDelivery.sol";
 import {IEndpoint} from "../../src/interfaces/IEndpoint.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IForwarder} from "../../src/interfaces/IOnward.sol";
@@ -13,16 +14,24 @@ import {Customers} from "./Customers.sol";
 /// @notice Coordinators, who cut deliveries anywhere and lie to the Forwarder. An account is refused for one call at a time.
 abstract contract Carriers is Customers {
     /// @dev A delivery, and what the books expect of it.
+    /// @param taken How many entries fit the limits and the caps.
     /// @param spent What it spends of the daily cap.
     /// @param held Each onward transfer that the Forwarder must record, after its lane, number and last ledger.
     struct Load {
         address refused;
         bytes[3] entries;
         uint256[3] limits;
+        uint256 taken;
         bytes lots;
         uint256 spent;
         bytes held;
     }
+
+    /// @dev When each inbox's custodian minted or paid out, and how much.
+    mapping(address inbox => uint256[2][]) private outflows;
+
+    /// @dev A lane's room depends on what the lane before has just spent, so a delivery near the caps takes one lane.
+    function isNearCaps() internal pure virtual returns (bool);
 
     function deliverDeposits(uint256 seed) public step(seed, "Fills") {
         for (uint256 i; i < 2; i++) {
@@ -106,20 +115,55 @@ abstract contract Carriers is Customers {
         returns (Load memory load)
     {
         load.refused = refused;
+        uint256 skipped = isNearCaps() ? draw(0, 1) : LANES_USED;
         for (uint8 i; i < LANES_USED; i++) {
             Lane storage lane = route().lanes[side][i];
             uint256 left = lane.items.length - lane.next;
+            if (i == skipped && hasItems(side, 1 - i)) continue;
             load.limits[i] = isWhole ? left : draw(left / 2, left);
             for (uint256 j; j < left; j++) {
-                Item memory item = lane.items[lane.next + j];
-                load.entries[i] = bytes.concat(load.entries[i], Wire.pack(item.entry));
-                if (j >= load.limits[i]) continue;
-                uint64 before = uint64(lane.sent.count - left + j);
-                if (lane.voids[before / 256] >> before % 256 & 1 == 0) book(load, item, before + 1);
-                else reached[item.lot != 0 ? "void fast" : item.entry.kind == ONWARD_BURN ? "void onward" : "void"]++;
+                load.entries[i] = bytes.concat(load.entries[i], Wire.pack(lane.items[lane.next + j].entry));
             }
-            lane.next += load.limits[i];
+            bookLane(load, side, i, book);
+            if (isNearCaps() && left != 0) break;
         }
+    }
+
+    /// @dev Books a lane's entries up to its limit, or to the first that a cap stops.
+    function bookLane(Load memory load, uint256 side, uint8 i, function(Load memory, Item memory, uint64) book)
+        private
+    {
+        Lane storage lane = route().lanes[side][i];
+        uint256[2] memory rooms; // of the daily cap and the burst cap
+        (, rooms[1]) = endOf(1 - side).inbox().room(i);
+        rooms[0] = endOf(1 - side).dailyRoom(i);
+        uint64 before = endOf(1 - side).inbox().cursor(i).count;
+        for (uint256 last = before + load.limits[i]; before < last; before++) {
+            Item memory item = lane.items[lane.next];
+            if (lane.voids[before / 256] >> before % 256 & 1 == 1) {
+                reached[item.lot != 0 ? "void fast" : item.entry.kind == ONWARD_BURN ? "void onward" : "void"]++;
+            } else {
+                if (item.lot != 0) load.lots = bytes.concat(load.lots, route().terms[item.lot], item.lot);
+                if (!spend(rooms, side, item)) return;
+                book(load, item, before + 1);
+            }
+            (lane.next, load.taken) = (lane.next + 1, load.taken + 1);
+        }
+    }
+
+    function spend(uint256[2] memory rooms, uint256 side, Item memory item) private returns (bool fits) {
+        uint256 daily = side == VAULT && hasExpired(item) ? 0 : item.entry.amount;
+        if (daily <= rooms[0] && item.entry.amount <= rooms[1]) {
+            (rooms[0], rooms[1]) = (rooms[0] - daily, rooms[1] - item.entry.amount);
+            return true;
+        }
+        reached[daily > rooms[0] ? "daily cap spent" : "burst cap spent"]++;
+        if (item.lot != 0) reached["cap stops a fast deposit"]++;
+        if (item.entry.kind == ONWARD_BURN) reached["cap stops an onward burn"]++;
+    }
+
+    function hasExpired(Item memory item) private view returns (bool) {
+        return vm.getBlockTimestamp() > item.deadline || isWindingDown(route());
     }
 
     function deliveryFor(IEndpoint to, Load memory load) private view returns (Delivery memory delivery) {
@@ -136,17 +180,33 @@ abstract contract Carriers is Customers {
         on(to);
         mine(12);
         uint256 before = to.inbox().hourlySpending()[0];
-        logs = mustEnd(0, rule, mallory, address(to), call);
+        uint256 held = to.custodian().held();
+        logs = mustEnd(
+            load.taken == 0 ? IDelivery.NothingDelivered.selector : bytes4(0), rule, mallory, address(to), call
+        );
+        noteOutflow(to, isVault(to) ? held - escrow.held() : mint.held() - held);
         check(to.inbox().hourlySpending()[0] == before + load.spent, "Routes", "a delivery misspends the daily cap");
+    }
+
+    /// @dev It goes by the tokens' own figures, and asks the inbox only for its cap.
+    function noteOutflow(IEndpoint end, uint256 amount) private {
+        uint256[2][] storage all = outflows[address(end.inbox())];
+        all.push([vm.getBlockTimestamp(), amount]);
+        uint256 inADay;
+        for (uint256 i = all.length; i > 0 && all[i - 1][0] + 24 hours >= vm.getBlockTimestamp(); i--) {
+            inADay += all[i - 1][1];
+        }
+        check(inADay <= end.inbox().allowance().limits.daily, "P4", "more than the daily cap was minted or paid");
     }
 
     function bookMint(Load memory load, Item memory item, uint64 number) private {
         (Entry memory entry, Fill storage fill) = (item.entry, route().fills[item.lot]);
-        if (item.lot != 0) load.lots = bytes.concat(load.lots, route().terms[item.lot], item.lot);
-        bool isExpired = vm.getBlockTimestamp() > item.deadline || isWindingDown(route());
-        bool isFilled = fill.unpaid >> item.place & 1 == 1;
+        bool isExpired = hasExpired(item);
+        // A forged entry ahead of a lot shifts its places.
+        uint256 place = number - uint48(uint256(route().terms[item.lot]));
+        bool isFilled = fill.unpaid >> place & 1 == 1;
         if (!isExpired) load.spent += entry.amount;
-        if (isFilled) fill.unpaid ^= uint96(1 << item.place);
+        if (isFilled) fill.unpaid ^= uint96(1 << place);
 
         address payee = isFilled ? fill.filler : entry.recipient;
         if (isExpired || payee == load.refused) {
@@ -173,7 +233,7 @@ abstract contract Carriers is Customers {
             load.held = abi.encodePacked(load.held, place, entry.sender, entry.recipient, share);
             if (share != entry.amount) reached["onward in a wind-down"]++;
         }
-        if (payee == load.refused) route().owed[payee] += entry.amount;
+        if (payee == load.refused && share != 0) route().owed[payee] += entry.amount;
         else moveDollars(address(escrow), payee, share);
     }
 
@@ -225,7 +285,7 @@ abstract contract Carriers is Customers {
             }
             route().waiting[index] ^= 1 << i;
             moveDollars(address(route().forwarder), address(second.vault.custodian()), entry.amount);
-            queue(second, VAULT, Item(entry, entry.sender, entry.detail, 0, 0));
+            queue(second, VAULT, Item(entry, entry.sender, entry.detail, 0));
         }
     }
 

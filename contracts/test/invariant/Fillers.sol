@@ -51,11 +51,10 @@ abstract contract Fillers is Network {
         internal
     {
         moveDollars(sender, address(escrow), sumOf(payments));
-        Item memory item = Item(Entry(DEPOSIT, sender, timeIn(lifetime), address(0), 0), sender, timeIn(lifetime), 0, 0);
+        Item memory item = Item(Entry(DEPOSIT, sender, timeIn(lifetime), address(0), 0), sender, timeIn(lifetime), 0);
         for (uint256 i; i < payments.length / 25; i++) {
             (item.entry.recipient, item.entry.amount) = paymentAt(payments, 25 * i);
-            item.place = uint8(i % 96);
-            if (item.place == 0 && offer.fillBy != 0) {
+            if (i % 96 == 0 && offer.fillBy != 0) {
                 uint256 left = payments.length - 25 * i;
                 bytes memory part = Wire.part(payments, 25 * i, left < 96 * 25 ? left : 96 * 25);
                 beginLot(item, IFilling.Lot(sender, bytes32(uint256(ref) + i), offer, 0, 0, part));
@@ -89,12 +88,16 @@ abstract contract Fillers is Network {
         check(unpaid == fill.unpaid && (unpaid == 0 || recorded == fill.filler), "Fills", "a lot's record is wrong");
     }
 
-    /// @dev Gives `item` the lot, and the header of its entries.
     function beginLot(Item memory item, IFilling.Lot memory lot) private {
         lot.first = route().lanes[VAULT][Wire.laneOf(item.entry.amount)].sent.count + 1;
         route().lots.push(lot);
-        bytes32 terms = bytes32(abi.encodePacked(DEPOSIT, lot.sender, item.deadline, uint48(lot.first)));
-        route().terms[item.lot = idOf(lot)] = terms;
+        putInLot(item, idOf(lot), lot.first);
+    }
+
+    /// @dev Gives `item` a lot, and the header of its entries.
+    function putInLot(Item memory item, bytes32 id, uint64 first) internal {
+        bytes32 terms = bytes32(abi.encodePacked(DEPOSIT, item.refundTo, item.deadline, uint48(first)));
+        route().terms[item.lot = id] = terms;
         bytes32 hash = keccak256(abi.encode(terms, item.lot));
         item.entry.kind = FAST_DEPOSIT;
         (item.entry.sender, item.entry.detail) = (address(bytes20(hash)), uint40(uint256(hash) >> 56));

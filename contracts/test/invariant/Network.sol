@@ -20,16 +20,15 @@ import {Run} from "./Run.sol";
 /// @dev The fixture deploys both for Brindle's chain ID. So each route knows the other as Brindle, and its own Minter
 /// is told that it is on Cedar while it takes burns.
 abstract contract Network is Run, Fast, Orders {
-    /// @dev A transfer under way. The last four fields are for deposits, and `lot` is zero unless it is fast.
+    /// @dev A transfer under way. The last three fields are for deposits, and `lot` is zero unless it is fast.
     struct Item {
         Entry entry;
         address refundTo;
         uint40 deadline;
         bytes32 lot;
-        uint8 place;
     }
 
-    /// @dev An outbox's lane, whose `items` are delivered up to `next`.
+    /// @dev An outbox's lane, whose `items` are delivered up to `next`. Only `sent` leaves out what a thief has forged.
     struct Lane {
         Position sent;
         Item[] items;
@@ -118,6 +117,10 @@ abstract contract Network is Run, Fast, Orders {
         return r.loss.claims != 0;
     }
 
+    function hasItems(uint256 side, uint256 lane) internal view returns (bool) {
+        return route().lanes[side][lane].next < route().lanes[side][lane].items.length;
+    }
+
     function shareOf(uint256 amount) internal view returns (uint256) {
         return isWindingDown(route()) ? amount * route().loss.assets / route().loss.claims : amount;
     }
@@ -160,7 +163,7 @@ abstract contract Network is Run, Fast, Orders {
 
     /// @dev Books a burn or a refund.
     function queuePayout(Entry memory entry) internal {
-        queue(route(), MINTER, Item(entry, address(0), 0, 0, 0));
+        queue(route(), MINTER, Item(entry, address(0), 0, 0));
     }
 
     /// @dev Makes a call that must be refused with `expected`, or must go through if that is zero.
