@@ -12,4 +12,4 @@ They can also use up each open fill with a forged entry of one unit, which the c
 `trestle deploy` shows one route's sum, and does not add up the routes that share signers.
 
 **The fills.** The Minter checks an entry's header against its lot, and not its payment. The fix is built, and not in service:
-with [the next ends](../next-ends.md#2-a-fill-belongs-to-its-payment), only an entry of the whole amount takes a fill, and the caps count it.
+with [the next ends](../next-ends.md#2-a-fill-belongs-to-its-payment), only an entry of the whole amount takes a fill, and that amount goes to the filler.
