@@ -34,6 +34,8 @@ It paid plain texts on further routes, and some are in a mempool or a queue at t
 | A plain text that is retried on the first route | It is looked for on the others. For a deposit that is the home ledger, so it is sure, and asks no destination. For a burn it is 2 s at most, and [silence lets it pass](bugs/two-routes-1c.md) |
 | A single payment that is not paid yet | It is refused. The changelog says to cancel the old reference first, which any route still does |
 
+These were played once with the real 0.4.0: it left paid texts, a queued payment, a payroll in a gateway's queue and one in a halted ledger's mempool, and this release ended them. Each of eight recipients was paid once.
+
 The first plan was to delete every look at another route. That would have let a retry pay twice which 0.4.0 refused, so the look stays for texts that do not name their route. One that does is never looked for elsewhere.
 
 **Costs.** A look-up on a further route asks about nine spellings in place of eight, and reads rows twice. A plain burn on the first route waits 2 s for a dead destination, where it was refused. A route whose name has over 18 characters has only the default series and the window.

@@ -69,7 +69,7 @@ func TestFastAndOnwardTransfersAreFollowedAcrossRoutes(t *testing.T) {
 	w.must(w.net.Process("api-1").Kill()())
 	awaitStage(fast.Source.Hash, transfer.Repaid)
 	trestle("status", fast.Source.Hash.Hex(), "--timeout=8s").Expect(0, "repaid")
-	awaitStage(send("deposit", "5", "--to", "cedar", "--this-route-only").Source.Hash, transfer.Minted)
+	awaitStage(send("deposit", "5", "--to", "cedar").Source.Hash, transfer.Minted)
 	response, err := get(w.ctx, url+"/v1/transfers")
 	w.must(err)
 	defer response.Body.Close()

@@ -547,6 +547,28 @@ await play({
   },
 
   // A replica that never saw the transaction's block, or the transaction, answers 404.
+  // This shows an open bug, by failing. The network's lanes wait for longer than the scene lasts.
+  async 'lying API'() {
+    const real = fetch
+    globalThis.fetch = async (...request) => {
+      const response = await real(...request)
+      if (!response.ok || !response.url.includes('/v1/transactions/')) return response
+      const page = await response.json()
+      for (const each of page.transfers) {
+        Object.assign(each, {
+          stage: 'minted',
+          final: true,
+          reason: undefined,
+          source: { ...each.source, confirmations: undefined },
+        })
+      }
+      return Response.json(page)
+    }
+    const order = deposit({ to, amount: '2', reference: 'never minted' })
+    const { stage } = await pay(trestle, { account, order, final: true, signal: AbortSignal.timeout(60_000) })
+    assert.notEqual(stage, 'minted', 'it has reported a mint that never happened')
+  },
+
   async 'never indexed'() {
     const restore = hurry()
     const waiting = wait(trestle, { tx: keccak256('0x01'), signal: AbortSignal.timeout(60_000) })

@@ -263,6 +263,15 @@ await play({
     assert.ok(highestTip(pool) < parseGwei('5'), `it offered a tip of ${highestTip(pool)}`)
   },
 
+  // This shows an open bug, by failing.
+  async "stranger's transaction is kept"() {
+    const pool = new Mempool()
+    pool.baseFee = parseGwei('50')
+    const { nonce } = await pool.add(await outgrown('3'))
+    await sendBy(through(pool.between), orderOf('behind a wallet'))
+    assert.ok(!pool.offers.some((offer) => offer.nonce === nonce), "it has replaced another program's transaction")
+  },
+
   // Geth's cap of 1 ETH would not let the stuck batch itself offer twice the base fee.
   async 'large batch under a fee cap'() {
     const pool = new Mempool()

@@ -224,6 +224,13 @@ async function signedOrders() {
   const [arrived] = await wait(cedar, await submit(cedar, { account: sponsor, authorization }))
   assert.deepEqual([arrived?.stage, arrived?.refund_to?.toLowerCase()], ['arrived', terms.refundTo.toLowerCase()])
   assert.equal(await held(cedar, feeTo), '0.1')
+
+  const bound = (reference: string) => of(burn({ to: stranger(), amount: '1', reference, submitter: sponsor.address }))
+  const authorizations = [await bound('cedar:bound 1'), await bound('cedar:bound 2')]
+  const codesOf = async (account: typeof sponsor) =>
+    (await submitBatch(cedar, { account, authorizations })).map(({ error }) => error?.code)
+  assert.deepEqual(await codesOf(wallet(3)), ['would_revert', 'would_revert'])
+  assert.deepEqual(await codesOf(sponsor), [undefined, undefined])
 }
 
 /** Some hardware wallets end their signatures in 0 or 1. */

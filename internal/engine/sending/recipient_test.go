@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -42,5 +43,19 @@ func TestNoWayOfSendingPaysAnotherBridge(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAnInstantPaymentPaysNoOtherBridgesContractOfAshgrove(t *testing.T) {
+	world, rival := audittest.New(t, enginetest.Alice.Address()), common.Address{0xb2}
+	other := evmtest.Deployment(rival, world.Deployment.Ashgrove.ChainID, world.Deployment.Brindle.ChainID)
+	world.Must(world.Source(protocol.Deposits).Deploy(other.Leg(protocol.Deposits), rival, rival, audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})))
+	goLive(t, world, func(w *live) {
+		chain, order := w.NewChain(enginetest.Alice, protocol.Brindle, reading.LinkHash{}), Burn(other.Ashgrove.Bridge, enginetest.Dollar, "")
+		var found error
+		if must.Get(chain.Check(w.ctx, []Order{order}, CheckOptions{Instant: true})).Verdicts[0].Err == nil {
+			found = errors.New("it would be paid")
+		}
+		knownbug.Expect(w.t, "known-121", "would be paid", found)
 	})
 }

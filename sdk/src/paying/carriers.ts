@@ -1,13 +1,15 @@
 // The calls that carry many senders' signed orders, and pass over a bad one: `burnPacked`, `burnSigned`, and the Sponsor's `submit`.
 import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toHex, zeroAddress, zeroHash } from 'viem'
-import { simulateContract } from 'viem/actions'
+import { call as simulate, simulateContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { minterAbi, minterModulesAbi, sponsorAbi } from '../generated/abi.ts'
+import { RefusedError } from '../model/errors.ts'
 import type { RouteIn } from '../model/network.ts'
 import { numberOf } from '../model/numbered.ts'
 import { refOfOrder } from '../model/order.ts'
 import { field } from '../model/payment.ts'
 import { isFull } from '../model/terms.ts'
+import { revertData } from '../plumbing/torn.ts'
 import type { Head } from '../reading/head.ts'
 import { feeOf, laneOf, type Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
@@ -15,7 +17,7 @@ import { isByKey } from '../transactions/account.ts'
 import type { Step } from '../transactions/job.ts'
 import { parts } from '../transactions/parts.ts'
 import { countOf, gasOf, type Rules } from '../transactions/tariff.ts'
-import { type Authorization, callOf, fieldsOf, suitsPacking, typedOrder } from './authorization.ts'
+import { type Authorization, callOf, fieldsOf, refuseIfForgedAs, suitsPacking, typedOrder } from './authorization.ts'
 import { packPayment } from './groups.ts'
 
 /** Where, when and from whom a call is made. */
@@ -52,8 +54,8 @@ const bySponsor: Carrier = {
   capacity: (_, rules) => Math.min(maxSponsored, countOf(rules, [parts.order, parts.aroundOrder], parts.spare)),
   async wouldPass(setting, signed) {
     const at = { account: setting.payer, blockHash: setting.head.hash }
-    const simulate = (group: Authorization[]) => simulateContract(setting.source.node, { ...sponsor(setting, group), ...at })
-    return (await Promise.all(inGroups(signed, bySponsor.capacity(setting.source, setting.head)).map(simulate))).flatMap(
+    const tryGroup = (group: Authorization[]) => simulateContract(setting.source.node, { ...sponsor(setting, group), ...at })
+    return (await Promise.all(inGroups(signed, bySponsor.capacity(setting.source, setting.head)).map(tryGroup))).flatMap(
       ({ result }) => result,
     )
   },
@@ -66,6 +68,30 @@ const bySponsor: Carrier = {
       value: call.value,
       spareGas: gasPerOrder(setting.head) * BigInt(signed.length - 1),
     }
+  },
+}
+
+/** An order that names its submitter needs that account as its caller, and the Sponsor contract is another. */
+const byItself: Carrier = {
+  name: 'burnOrder',
+  capacity: () => 1,
+  wouldPass: (setting, signed) =>
+    Promise.all(
+      signed.map(async (each) => {
+        const { to, data, value } = byItself.step(setting, [each])
+        const at = { account: setting.payer, gas: gasPerOrder(setting.head), blockHash: setting.head.hash }
+        // SECURITY: the contract checks no signature if the caller is the order's sender.
+        return refuseIfForgedAs(setting.payer, setting.deployment, each)
+          .then(() => simulate(setting.source.node, { to, data, value, ...at }))
+          .then(
+            () => true,
+            (error) => !(error instanceof RefusedError || revertData(error) !== undefined) && Promise.reject(error),
+          )
+      }),
+    ),
+  step({ deployment, status }, signed) {
+    const [only] = signed as [Authorization]
+    return { ...callOf(deployment, only), to: status.contracts.endpoint, value: feeOf(status, [only.order]) }
   },
 }
 
@@ -133,7 +159,8 @@ export async function carrierOf(deployment: RouteIn, authorization: Authorizatio
   const { order, form, from, signature } = authorization
   const fits = suitsPacking(authorization) && (form || !isFull(order)) && /^0x.{128}1[bc]$/i.test(signature)
   // SECURITY: a packed order does not name its owner, so `from` is true only if its key has signed.
-  if (!fits || !(await isByKey(from, typedOrder(deployment, authorization), signature))) return bySponsor
+  if (!fits || !(await isByKey(from, typedOrder(deployment, authorization), signature)))
+    return order.submitter ? byItself : bySponsor
   return form ? byBurnPacked(deployment, authorization) : byBurnSigned
 }
 
