@@ -70,7 +70,7 @@ func TestARouteIsAddedAndAnotherRetiredUnderLoad(t *testing.T) {
 	w.Client = w.connect(w.clientFile().Config)
 	cedar, holder, payer := must.Get(w.On("cedar")), w.alice, w.key(network.WalletKey(4))
 	must.Get(w.Pay(w.ctx, w.bob, client.Deposit(w.bob.Address(), 50_000*dollar, "funds"), client.WaitOptions{}))
-	must.Get(cedar.Pay(w.ctx, holder, client.Deposit(holder.Address(), 30*dollar, "funds"), client.WaitOptions{}))
+	must.Get(cedar.Pay(w.ctx, holder, client.Deposit(holder.Address(), 30*dollar, "cedar:funds"), client.WaitOptions{}))
 	w.must(w.net.Transact(w.ctx, network.WalletKey(4), protocol.Ashgrove, deployed.Ashgrove.Token, token.PackApprove(deployed.Ashgrove.Bridge, big.NewInt(1<<60))))
 	stop := w.keepSending(map[client.Key]numberedOrder{payer: client.NumberedDeposit, w.bob: client.NumberedBurn})
 
