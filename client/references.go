@@ -30,6 +30,7 @@ const (
 	Unused    = reading.Unused // A transaction or a signed order that is on its way may still pay it.
 	Paid      = reading.Paid
 	Cancelled = reading.Cancelled
+	Filled    = reading.Filled  // Its source has not paid it, but a filler has, as when a reorg drops a fast deposit. Compare the Payment with the order.
 	Expired   = reading.Expired // It is a number behind its window. It may or may not have been paid, and never will be now.
 )
 

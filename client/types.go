@@ -483,8 +483,11 @@ type UnknownError = reading.UnknownError
 //		State State `json:"state"`
 //		// Final means that no reorg is expected to change the State. An unused reference is never final.
 //		Final bool `json:"final"`
-//		// Payment is set if it is Paid.
+//		// Payment is set if it is Paid. If it is Filled, it is the deposit as the filler gave it, and the fill's transaction on the destination.
 //		Payment *Payment `json:"payment,omitempty"`
+//		// MayBeFilled means that the State of an unpaid deposit is only its source's. If it was sent as a fast deposit that a reorg dropped,
+//		// the destination does not show whether a filler has paid its recipient.
+//		MayBeFilled bool `json:"may_be_filled,omitempty"`
 //		// Conflict is set only in a UsedError. It means that the Payment is not the one that was ordered.
 //		Conflict bool `json:"conflict,omitempty"`
 //	}

@@ -161,8 +161,11 @@ func describeUses(d protocol.Deployment, found client.Uses) string {
 	var text strings.Builder
 	for _, use := range found.Uses {
 		fmt.Fprintf(&text, "%-9s  %s", use.State, use)
-		if use.State != client.Unused && !use.Final {
+		if use.State != client.Unused && use.State != client.Filled && !use.Final {
 			text.WriteString(" (not final yet)")
+		}
+		if use.MayBeFilled {
+			text.WriteString("; if it was a fast deposit that a reorg dropped, this cannot tell whether a filler has paid it")
 		}
 		text.WriteString("\n")
 	}

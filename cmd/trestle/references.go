@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
@@ -28,7 +27,7 @@ func referencesCommand() *cobra.Command {
 	var listed referenceFlags
 	command := walletCommand(&cobra.Command{
 		Use:   "references deposit|burn [ADDRESS]",
-		Short: "Say which of a sender's references are unused, paid, cancelled or expired",
+		Short: "Say which of a sender's references are unused, paid, filled, cancelled or expired",
 		Example: `  trestle references deposit --ref invoice-1 --ref invoice-2
   trestle references burn --series payroll --number 1-500`,
 		Args: cobra.RangeArgs(1, 2),
@@ -45,7 +44,6 @@ func referencesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		w.sayFillsUnknown(direction, found)
 		return w.result(found, describeUses(w.file.Deployment, found))
 	})
 	listed.register(command)
@@ -82,19 +80,10 @@ or is a row of a payroll that another account pays.`,
 			}
 			found = client.Uses{Uses: append(found.Uses, more.Uses...), AsOf: more.AsOf}
 		}
-		w.sayFillsUnknown(direction, found)
 		return w.concludeCancel(payroll.PayerOn(w.Route(), key.Address(), direction), found, listed.files)
 	})
 	listed.register(command)
 	return withReplacePending(command)
-}
-
-// sayFillsUnknown says what a reference cannot show, since the destination records a fill by its whole order.
-func (w *wallet) sayFillsUnknown(direction protocol.Direction, found client.Uses) {
-	isUnpaid := func(use client.Use) bool { return use.State == client.Unused || use.State == client.Cancelled }
-	if direction == protocol.Deposits && w.Route().Brindle.Fills != (common.Address{}) && slices.ContainsFunc(found.Uses, isUnpaid) {
-		w.say("if a reference was sent as a fast deposit that a reorg dropped, this cannot tell whether a filler has paid its recipient")
-	}
 }
 
 // concludeCancel reports a cancellation. It binds one account in one direction, so a payroll's row that has another payer is not stopped.

@@ -10,5 +10,5 @@ A reorg that was deeper than a lane waits dropped the refusal, so both batches p
 
 **Fix.** An end is in doubt too if the reorg has dropped the block by which an earlier batch gave the payment back. The list names each transaction that has made it.
 
-**Bounds.** The second payment is listed, and not prevented: both transactions were signed before the reorg, which is outside the fault model. The gateway also still sends a payment that is queued when such a reorg makes it, and lists it when it ends.
+**Bounds.** The second payment is listed, and not prevented: both transactions were signed before the reorg, which is outside the fault model. A payment that is still queued is [not sent again](known-118.md).
 A payment with a `ledger_reference` has the same reference in each batch, so a ledger makes it once. The bounds of gatewaysim-6 hold here too.

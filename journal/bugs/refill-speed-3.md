@@ -1,19 +1,20 @@
 Status: open
-Test: go test ./internal/engine/sending -run TestADroppedDepositThatWasFilledIsNotPaidAgainInAnotherLot
+Test: go test ./internal/engine/sending -run TestAPaymentOfADroppedBatchIsNotPaidAgainAtTheStandardSpeed
 
 # A filled deposit that a reorg drops can pay its recipient twice, at the filler's cost
 
-This is what [refill-speed](refill-speed.md) leaves. A filler pays a fast deposit, and a reorg drops that deposit. If its retry makes another lot, the mint goes to the recipient, and the filler is never repaid. The sender pays once.
+A filler pays a fast deposit, and a reorg drops that deposit. If its retry makes another lot, the mint goes to the recipient, and the filler is never repaid. The sender pays once.
 
-Clients refuse the same orders at another speed or fee. They cannot find the fill if:
+The gateway and payrolls [send the same lot again, or ask first](../fills-of-dropped-deposits.md). The clients refuse the same orders [at another speed or fee](refill-speed.md),
+and a fast deposit or a row [in another batch](dash-9.md). They do not find the fill if:
 
-- the retry is in a batch with other orders, or on another route. The test does both.
-- the fill is in no block yet.
-- the reference is a number, and the SDK has no node of the destination ([refill-speed-2](refill-speed-2.md)).
+- a payment of a batch is retried in another shape at the standard speed. The test does that. The search would add a request for logs to every deposit.
+- the retry is in another batch, and the fill is older than the search, or a contract made it, so that its calldata is not the call's.
+- the fill is in no block that their nodes show yet.
+- the SDK has no node of the destination, and the reference is a number or was in another batch ([refill-speed-2](refill-speed-2.md)).
 
 A sender who calls the Vault directly is not asked at all.
 
-**Why it is not fixed.** The destination records a fill under a hash of its whole lot. A second record for each reference would add over half to the gas of a wallet's fill, and would still not bind the Vault, which cannot see the destination.
-The first entry has that proof, which a second reading checked.
+**Why it is not fixed.** The contracts of 0.4.0 record and log a fill only under a hash of its whole lot, so nothing finds it from one payment at a bounded cost.
 
-**Until then,** send a dropped deposit again exactly as it was, which the commands and the gateway do by themselves. A filler's `max_at_risk` bounds its loss.
+**Until then,** send a dropped deposit again exactly as it was. A filler's `max_at_risk` bounds its loss.

@@ -29,7 +29,7 @@ func TestTheCommandsPayNumbersOnceAndCancelThem(t *testing.T) {
 	w.trestle("deposit", "6", "--number", "1").Expect(2, "number 1 of series default has already paid 5")
 	w.trestle("deposit", "6", "--number", "1", "--ref", "1").Expect(64)
 	w.trestle("deposit", "6", "--series", "payroll").Expect(64, "with --number")
-	w.trestle("cancel", "deposit", "--number", "2", "--ref", "rent").Expect(0, `the reference "rent" is cancelled`, "cannot tell whether a filler")
+	w.trestle("cancel", "deposit", "--number", "2", "--ref", "rent").Expect(0, `the reference "rent" is cancelled`+"\n") // The ledger is young, so no fill is in doubt.
 	w.trestle("cancel", "deposit", "--number", "1-2").Expect(3, "has already paid 5")
 	w.trestle("deposit", "5", "--ref", "rent").Expect(2, "is cancelled")
 

@@ -46,11 +46,11 @@ let deployment: Deployment = world.deployment
 
 const node = (side: 0 | 1) => createWalletClient({ account, transport: http(urls[side]) }).extend(publicActions)
 
-function connect(between: Between = (call, forward) => forward(call)): Trestle {
+function connect(between: Between = (call, forward) => forward(call), maxHeadAge = Infinity): Trestle {
   const [ashgrove, brindle] = urls.map((url: string) =>
     custom({ request: (call: Call) => between(call, http(url)({}).request) }, { retryCount: 0 }),
   )
-  return createTrestle({ deployment, ashgrove, brindle, pollingInterval: 5, maxHeadAge: Infinity })
+  return createTrestle({ deployment, ashgrove, brindle, pollingInterval: 5, maxHeadAge })
 }
 
 /** Calls an action with an API that shows one transfer in every transaction, or none. */
@@ -139,7 +139,20 @@ const scenes: Record<string, () => Promise<void>> = {
     await assert.rejects(send(trestle, { account, order }), refusal)
     await assert.rejects(sendBatch(trestle, { account, orders: [{ ...order, fast: true }] }), refusal)
     await assert.rejects(authorize(trestle, { account, order }), refusal)
-    await send(trestle, { account, order: { ...order, fast: true, fillFeeBps: 37 } })
+    const [filled, other] = [
+      { ...order, fast: true, fillFeeBps: 37 },
+      deposit({ to, amount: '2', reference: 'other', fast: true, fillFeeBps: 37 }),
+    ]
+    await assert.rejects(sendBatch(trestle, { account, orders: [filled, other] }), {
+      code: 'already_filled',
+      message: /as they were/,
+    })
+    const asked = { direction: 'deposits', references: ['dropped', 'never sent'] } as const
+    const { states, mayBeFilled } = await lookUp(trestle, { ...asked, from })
+    assert.deepEqual({ states, mayBeFilled }, { states: ['filled', 'unused'], mayBeFilled: [false, false] })
+    const stale = connect(undefined, -Infinity)
+    await assert.rejects(send(stale, { account, order: other }), { name: 'CannotTellError', message: /filler/ })
+    await send(trestle, { account, order: filled })
   },
 
   async 'move under a payment'() {

@@ -1,9 +1,12 @@
 package bridge
 
 import (
+	"bytes"
 	"context"
 	"math/big"
+	"slices"
 
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -44,6 +47,24 @@ func PackFill(lane int, lots []LotFill) []byte {
 		}
 	}
 	return Minter.PackFill(uint8(lane), packed)
+}
+
+// UnpackFill returns the lots of a call that PackFill has made. Any other call has none.
+func UnpackFill(data []byte) (lots []LotFill) {
+	method := Minter.GetABI().Methods["fill"]
+	arguments, isFill := bytes.CutPrefix(data, method.ID)
+	values, err := method.Inputs.Unpack(arguments)
+	if !isFill || err != nil {
+		return nil
+	}
+	for _, l := range *abi.ConvertType(values[1], new([]bindings.IFillingLot)).(*[]bindings.IFillingLot) {
+		lot := LotFill{Sender: l.Sender, Ref: l.Ref, Offer: protocol.Offer{FeeBps: l.Offer.FeeBps, FillBy: l.Offer.FillBy.Uint64()}, First: l.First, LeftOut: l.LeftOut}
+		for packed := range slices.Chunk(l.Payments[:len(l.Payments)-len(l.Payments)%protocol.PaymentSize], protocol.PaymentSize) {
+			lot.Payments = append(lot.Payments, protocol.Payment{Recipient: common.Address(packed), Amount: protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))})
+		}
+		lots = append(lots, lot)
+	}
+	return lots
 }
 
 // Filled is a Filled event.

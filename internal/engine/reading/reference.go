@@ -78,6 +78,7 @@ const (
 	Unused    State = "unused" // A transaction or a signed order that is on its way may still pay it.
 	Paid      State = "paid"
 	Cancelled State = "cancelled"
+	Filled    State = "filled" // Its source has not paid it, but a filler has, as when a reorg drops a fast deposit. Compare the Payment with the order.
 	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
 )
 
@@ -87,8 +88,11 @@ type Use struct {
 	State State `json:"state"`
 	// Final means that no reorg is expected to change the State. An unused reference is never final.
 	Final bool `json:"final"`
-	// Payment is set if it is Paid.
+	// Payment is set if it is Paid. If it is Filled, it is the deposit as the filler gave it, and the fill's transaction on the destination.
 	Payment *Payment `json:"payment,omitempty"`
+	// MayBeFilled means that the State of an unpaid deposit is only its source's. If it was sent as a fast deposit that a reorg dropped,
+	// the destination does not show whether a filler has paid its recipient.
+	MayBeFilled bool `json:"may_be_filled,omitempty"`
 	// Conflict is set only in a UsedError. It means that the Payment is not the one that was ordered.
 	Conflict bool `json:"conflict,omitempty"`
 }
@@ -116,6 +120,8 @@ type Payment struct {
 
 func (u Use) String() string {
 	switch p := u.Payment; {
+	case u.State == Filled:
+		return fmt.Sprintf("a filler has paid %s under %s, for a fast deposit of %s that no block has, in transaction %s", p.To, u.Reference, p.Amount, p.Tx)
 	case p != nil && p.Route != "":
 		return fmt.Sprintf("%s has already paid %s to %s on the route %s, in transaction %s", u.Reference, p.Amount, p.To, p.Route, p.Tx)
 	case p != nil && p.LastChain != 0:

@@ -22,8 +22,16 @@ const MaxCancel = 150
 //
 // A payment may get there first, so check each State. Only Cancelled shows that a payment has not been made and never will be.
 // Another route's reference is used up too, and the error then names that route.
-// It does not show whether a filler has paid a fast deposit that a reorg then dropped.
+// If a reference was sent as a fast deposit, also check MayBeFilled.
 func (c *Client) Cancel(ctx context.Context, key reading.Key, direction protocol.Direction, unwanted ...reading.Reference) (reading.Uses, error) {
+	found, err := c.cancel(ctx, key, direction, unwanted)
+	if err == nil && direction == protocol.Deposits { // Any fill has had the cancellation's finality in which to reach a block.
+		c.addStrayFills(ctx, key.Address(), found.Uses, mostRounds)
+	}
+	return found, err
+}
+
+func (c *Client) cancel(ctx context.Context, key reading.Key, direction protocol.Direction, unwanted []reading.Reference) (reading.Uses, error) {
 	if len(unwanted) == 0 || len(unwanted) > MaxCancel {
 		return reading.Uses{}, reading.Refuse("one call cancels 1 to %d references, not %d", MaxCancel, len(unwanted))
 	}

@@ -277,7 +277,7 @@ func (ch *Chain) owesFiller(ctx context.Context, at *reading.View, b *openBatch,
 	if err != nil {
 		return false
 	}
-	open, _ := readOpenFills(ctx, destination, orders)
+	open, _ := readOpenFills(ctx, destination, lotsAmong(orders))
 	return slices.ContainsFunc(orders, open.has)
 }
 

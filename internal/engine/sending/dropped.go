@@ -99,7 +99,7 @@ func (c *Client) FillsOf(ctx context.Context, batches ...Dropped) ([]Fills, erro
 			}
 		}
 		v, last := both[protocol.Brindle], final[protocol.Brindle]
-		open, err := readOpenFills(ctx, v, slices.Concat(asked...))
+		open, err := readOpenFills(ctx, v, lotsAmong(slices.Concat(asked...)))
 		if err != nil {
 			return nil, err
 		}
@@ -139,14 +139,18 @@ func (f openFills) has(o LinkedOrder) bool {
 	return isRead && record.Unpaid.Bit(o.place) == 1
 }
 
-func readOpenFills(ctx context.Context, v *reading.View, orders []LinkedOrder) (openFills, error) {
-	open := openFills{}
-	var lots []common.Hash
-	var questions []bridge.Question
-	for _, o := range orders {
-		if len(lots) == 0 || lots[len(lots)-1] != o.lot {
-			lots, questions = append(lots, o.lot), append(questions, bridge.Question{To: v.Fills, Input: bridge.Fills.PackFillOf(o.lot), Size: 2 * common.HashLength})
-		}
+func lotsAmong(orders []LinkedOrder) []common.Hash {
+	lots := make([]common.Hash, len(orders))
+	for i := range orders {
+		lots[i] = orders[i].lot
+	}
+	return slices.Compact(lots)
+}
+
+func readOpenFills(ctx context.Context, v *reading.View, lots []common.Hash) (openFills, error) {
+	open, questions := openFills{}, make([]bridge.Question, len(lots))
+	for i, lot := range lots {
+		questions[i] = bridge.Question{To: v.Fills, Input: bridge.Fills.PackFillOf(lot), Size: 2 * common.HashLength}
 	}
 	if len(lots) == 0 || v.Fills == (common.Address{}) {
 		return open, nil

@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -47,20 +48,29 @@ func (c *Client) newFillSearch(limits protocol.LaneLimits, p docket) (s fillSear
 	return s
 }
 
-// refusal refuses deposits that have been filled, unless they make the lot that will repay their filler.
-func (s fillSearch) refusal(found *conditions) error {
-	for i, answer := range found.answers {
+// filledFee returns the fee of the first lot that is filled, or 0.
+func (s fillSearch) filledFee(answers [][]byte) uint16 {
+	for i, answer := range answers {
 		fees := s.fees[i*lotsPerQuestion : min((i+1)*lotsPerQuestion, len(s.fees))]
-		switch first := reading.AmountOf(answer); {
-		case answer == nil || first >= protocol.Amount(len(fees)): // A block from before a move has no record.
-		case fees[first] == s.own:
-			return nil
-		default:
-			return found.dated(fmt.Errorf("a filler has already paid the recipient under this reference, for a fast deposit that is not on %s, as after a reorg; "+
-				"to repay that filler and pay nobody twice, send it again as a fast deposit with a filler's fee of %d ten-thousandths", found.Source.Title, fees[first]))
+		if first := reading.AmountOf(answer); answer != nil && first < protocol.Amount(len(fees)) { // A block from before a move has no record.
+			return fees[first]
 		}
 	}
-	return nil
+	return 0
+}
+
+// refusal refuses deposits that have been filled, unless they make the lot that will repay their filler.
+func (s fillSearch) refusal(ctx context.Context, found *conditions, d docket) error {
+	if fee := s.filledFee(found.answers); fee != 0 && fee != s.own {
+		return found.dated(fmt.Errorf("a filler has already paid the recipient under this reference, for a fast deposit that is not on %s, as after a reorg; "+
+			"to repay that filler and pay nobody twice, send it again as a fast deposit with a filler's fee of %d ten-thousandths", found.Source.Title, fee))
+	}
+	if len(s.questions) == 0 {
+		return nil
+	} else if behind := found.Destination.Behind; behind != nil {
+		return fmt.Errorf("whether a filler has already paid the recipient is not known: %w", behind)
+	}
+	return checkNoStrayFill(ctx, found, d)
 }
 
 // lotsAt returns the IDs of the lots that the Vault would make of some orders, had they offered a fee.

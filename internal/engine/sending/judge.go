@@ -90,7 +90,7 @@ func (c *Client) judge(ctx context.Context, source, destination *reading.View, d
 	} else if d.isWhole && refusalOf(d.orders, verdicts) != nil {
 		return found, verdicts, nil
 	}
-	if err := fills.refusal(found); err != nil {
+	if err := fills.refusal(ctx, found, d); err != nil {
 		return found, nil, err
 	}
 	return found, verdicts, c.lookFurther(ctx, found, d, verdicts)

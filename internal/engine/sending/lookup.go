@@ -15,7 +15,11 @@ import (
 // LookUp says which of a sender's references are used in a direction. It refuses one that is another route's and is not paid, and a text
 // that is neither clean nor used, because either may have been paid. A text is also Paid if an earlier release paid it instantly or on another route.
 func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...reading.Reference) (reading.Uses, error) {
-	return c.lookUp(ctx, direction, from, references, false)
+	found, err := c.lookUp(ctx, direction, from, references, false)
+	if err == nil && direction == protocol.Deposits {
+		c.addStrayFills(ctx, from, found.Uses, 1)
+	}
+	return found, err
 }
 
 // LookUpOrder is LookUp for an order's reference, with all that Payment.Pays needs to know. It asks no other route, and takes any route's reference.

@@ -1,14 +1,12 @@
 package filler
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -54,19 +52,12 @@ func (b *book) readFills(ctx context.Context, ledger *ethrpc.Quorum, logs []type
 
 // lotsIn decodes a call of fill.
 func lotsIn(data []byte) (map[common.Hash]*filled, error) {
-	method := bridge.Minter.GetABI().Methods["fill"]
-	arguments, isFill := bytes.CutPrefix(data, method.ID)
-	values, err := method.Inputs.Unpack(arguments)
-	if !isFill || err != nil {
-		return nil, errors.New("this key has filled a lot by some other call than fill; give the filler a key of its own")
-	}
 	lots := map[common.Hash]*filled{}
-	for _, l := range *abi.ConvertType(values[1], new([]bindings.IFillingLot)).(*[]bindings.IFillingLot) {
-		f := &filled{sender: l.Sender, offer: protocol.Offer{FeeBps: l.Offer.FeeBps, FillBy: l.Offer.FillBy.Uint64()}}
-		for packed := range slices.Chunk(l.Payments, protocol.PaymentSize) {
-			f.payments = append(f.payments, protocol.Payment{Amount: protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))})
-		}
-		lots[protocol.LotID(l.Sender, l.Ref, f.offer, l.Payments)] = f
+	for _, l := range bridge.UnpackFill(data) {
+		lots[l.ID()] = &filled{sender: l.Sender, offer: l.Offer, payments: l.Payments}
+	}
+	if len(lots) == 0 {
+		return nil, errors.New("this key has filled a lot by some other call than fill; give the filler a key of its own")
 	}
 	return lots, nil
 }

@@ -216,7 +216,7 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		receipt, err := ledger.Receipt(ctx, param[common.Hash](r, 0))
 		return map[string]any{
 			"blockNumber": hexutil.Uint64(receipt.Block), "blockHash": receipt.BlockHash, "logs": n.logsOf(param[common.Hash](r, 0)),
-			"status": map[bool]string{false: "0x0", true: "0x1"}[receipt.Succeeded],
+			"status": map[bool]string{false: "0x0", true: "0x1"}[receipt.Succeeded], "input": n.inputOf(param[common.Hash](r, 0)),
 		}, err
 	case "eth_sendRawTransaction":
 		var tx types.Transaction
@@ -226,6 +226,18 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		return tx.Hash(), ledger.Send(ctx, &tx)
 	}
 	return nil, errors.New("the method does not exist")
+}
+
+// inputOf returns the calldata of a transaction that has a log.
+func (n *Node) inputOf(tx common.Hash) hexutil.Bytes {
+	for _, block := range n.view() {
+		for _, log := range block.Logs {
+			if log.TxHash == tx && int(log.TxIndex) < len(block.Txs) {
+				return block.Txs[log.TxIndex].Data
+			}
+		}
+	}
+	return nil
 }
 
 // creationsIn answers a request for a block's whole transactions with those that create contracts. Their senders must have made no calls there.

@@ -10,6 +10,7 @@ import { withInstant } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { isFinal, refuseUnclean } from '../paying/paid.ts'
 import { withRoutes } from '../paying/routes.ts'
+import { withStrayFills } from '../paying/stray.ts'
 import { readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { batchesOf, type Use, usesOf } from '../reading/uses.ts'
@@ -42,7 +43,8 @@ export const cancel = sending(
     // This comes last, so that a cancellation is sent even while Brindle is out of reach.
     try {
       const states = await withInstant(trestle, source, uses, options)
-      return { states: await withRoutes(trestle, source, uses, states, () => readHead(trestle, source, options)), asOf }
+      const anywhere = await withRoutes(trestle, source, uses, states, () => readHead(trestle, source, options))
+      return { ...(await withStrayFills(trestle, source, uses, anywhere, options)), asOf }
     } catch (cause) {
       if (cause instanceof RefusedError && cause.code === 'invalid_config') {
         // No repeat by this client gets any further.

@@ -9,6 +9,7 @@ import { type Reference, validateReference } from '../model/reference.ts'
 import { withInstant } from '../paying/instant.ts'
 import { refuseUnclean } from '../paying/paid.ts'
 import { withRoutes } from '../paying/routes.ts'
+import { withStrayFills } from '../paying/stray.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
@@ -17,8 +18,11 @@ import { reading } from './abortable.ts'
 
 export type LookUpParameters = Abortable & ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] }
 
-/** The state of each reference that was asked about, in order. */
-export type States = { states: ReferenceState[]; asOf: AsOf }
+/**
+ * The state of each reference that was asked about, in order. `mayBeFilled` means that an unpaid deposit's state is only its source's: if it was
+ * a fast deposit that a reorg dropped, the destination does not show whether a filler has paid its recipient.
+ */
+export type States = { states: ReferenceState[]; mayBeFilled: boolean[]; asOf: AsOf }
 
 /** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. It refuses another route's that is not paid. */
 export const lookUp = reading(
@@ -35,7 +39,8 @@ export const lookUp = reading(
     )
     refuseUnclean(uses, head)
     const states = await withInstant(trestle, source, uses, options)
-    return { states: await withRoutes(trestle, source, uses, states, async () => head), asOf: head.asOf }
+    const anywhere = await withRoutes(trestle, source, uses, states, async () => head)
+    return { ...(await withStrayFills(trestle, source, uses, anywhere, options)), asOf: head.asOf }
   },
 )
 

@@ -52,12 +52,15 @@ export const minterModulesAbi = [
   {"type":"function","name":"burnOnward","inputs":[{"name":"chainId","type":"uint256"},{"name":"refundTo","type":"address"},{"name":"batch","type":"tuple","components":[{"name":"batches","type":"bytes32"},{"name":"link","type":"tuple","components":[{"name":"previous","type":"bytes24"},{"name":"id","type":"bytes32"},{"name":"tags","type":"bytes"}]},{"name":"groups","type":"tuple[]","components":[{"name":"firstRef","type":"bytes32"},{"name":"texts","type":"bytes"},{"name":"payments","type":"bytes"}]}]}],"outputs":[],"stateMutability":"payable"},
   {"type":"function","name":"burnOrder","inputs":[{"name":"order","type":"tuple","components":[{"name":"chainId","type":"uint256"},{"name":"recipient","type":"address"},{"name":"amount","type":"uint256"},{"name":"fee","type":"uint256"},{"name":"feeRecipient","type":"address"},{"name":"refundTo","type":"address"},{"name":"submitter","type":"address"},{"name":"ref","type":"bytes32"}]},{"name":"authorization","type":"tuple","components":[{"name":"owner","type":"address"},{"name":"validBefore","type":"uint256"},{"name":"batches","type":"bytes32"},{"name":"signature","type":"bytes"}]}],"outputs":[],"stateMutability":"payable"},
   {"type":"function","name":"burnPacked","inputs":[{"name":"chainId","type":"uint256"},{"name":"feeRecipient","type":"address"},{"name":"submitter","type":"address"},{"name":"table","type":"bytes"},{"name":"orders","type":"bytes"},{"name":"link","type":"tuple","components":[{"name":"previous","type":"bytes24"},{"name":"id","type":"bytes32"},{"name":"tags","type":"bytes"}]}],"outputs":[{"name":"burned","type":"uint256"}],"stateMutability":"payable"},
+  {"type":"function","name":"fill","inputs":[{"name":"lane","type":"uint8"},{"name":"lots","type":"tuple[]","components":[{"name":"sender","type":"address"},{"name":"ref","type":"bytes32"},{"name":"offer","type":"tuple","components":[{"name":"feeBps","type":"uint16"},{"name":"fillBy","type":"uint40"}]},{"name":"first","type":"uint64"},{"name":"leftOut","type":"uint96"},{"name":"payments","type":"bytes"}]}],"outputs":[{"name":"filled","type":"uint256"}],"stateMutability":"nonpayable"},
+  {"type":"event","name":"Filled","inputs":[{"name":"lot","type":"bytes32","indexed":true},{"name":"filler","type":"address","indexed":true},{"name":"paid","type":"uint96","indexed":false}],"anonymous":false},
   {"type":"error","name":"NotSubmitter","inputs":[{"name":"caller","type":"address"}]},
   {"type":"error","name":"OnwardClosed","inputs":[]},
   {"type":"error","name":"RefundAddressNeeded","inputs":[]},
 ] as const
 
 export const fillsAbi = [
+  {"type":"function","name":"fillOf","inputs":[{"name":"lot","type":"bytes32"}],"outputs":[{"name":"filler","type":"address"},{"name":"unpaid","type":"uint96"}],"stateMutability":"view"},
   {"type":"function","name":"firstFilled","inputs":[{"name":"lots","type":"bytes32[]"}],"outputs":[{"name":"index","type":"uint256"}],"stateMutability":"view"},
 ] as const
 

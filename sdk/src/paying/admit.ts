@@ -22,6 +22,7 @@ import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
 import { admitAfterRepairs } from './lost.ts'
 import type { Subject } from './paid.ts'
 import { checkNoDeadEnd, findDeadEnds } from './recipients.ts'
+import { admitNoStrayFill } from './stray.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
@@ -66,6 +67,7 @@ export async function admit(trestle: Trestle, subject: Subject, head: Head, isSi
   for (const order of orders) arrival.admit(order)
   if (arrival.destination) fills?.admit(arrival.results, arrival.destination.head)
   else if (fills) admitListedFills(orders, arrival.filled)
+  if (fills && arrival.destination) await admitNoStrayFill(subject, status, head, arrival.destination)
   if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 

@@ -19,7 +19,7 @@ import { refPlus } from '../model/numbered.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { paymentSize } from '../model/payment.ts'
 import { maxFillFeeBps, offerOf } from '../model/terms.ts'
-import { type Head, refuseWith } from '../reading/head.ts'
+import { checkCurrent, type Head, refuseWith } from '../reading/head.ts'
 import type { Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { type Group, groupsOf } from './groups.ts'
@@ -29,7 +29,7 @@ const lotSize = 96
 const lotsPerRead = 1000
 const lotFields = parseAbiParameters('address, bytes32, uint16, uint40, bytes32')
 
-type Lot = { ref: Hash; payments: Hash }
+type Lot = { ref: Hash; payments: Hash; refs: Hash[] }
 
 /** Some reads of the destination, and what to make of their results. */
 type FillSearch = { reads: ContractFunctionParameters[]; admit(results: readonly unknown[], head: Head): void }
@@ -49,6 +49,7 @@ export function fillSearchOf({ source, from, orders }: Subject, status: Status):
       const hit = parts.findIndex((part, i) => Number(results[i]) < part.length)
       const feeBps = hit < 0 ? own : fees[Math.floor((hit * lotsPerRead + Number(results[hit])) / lots.length)]
       if (feeBps !== undefined && feeBps !== own) refuseWith(head, alreadyFilled(feeBps))
+      checkCurrent(head, 'Whether a filler has already paid the recipient')
     },
   }
 }
@@ -76,14 +77,34 @@ function alreadyFilled(feeBps: number): RefusedError {
 /** Cuts a group as the Vault does. */
 function lotsOf({ firstRef, texts, payments }: Group): Lot[] {
   const bytes = hexToBytes(payments)
-  return Array.from({ length: Math.ceil(bytes.length / paymentSize / lotSize) }, (_, i) => ({
-    ref: texts === '0x' ? refPlus(firstRef, i * lotSize) : slice(texts, i * lotSize * 32, (i * lotSize + 1) * 32),
+  const all = Array.from({ length: bytes.length / paymentSize }, (_, i) =>
+    texts === '0x' ? refPlus(firstRef, i) : slice(texts, i * 32, (i + 1) * 32),
+  )
+  return inGroups(all, lotSize).map((refs, i) => ({
+    ref: refs[0] ?? firstRef,
+    refs,
     payments: keccak256(bytes.subarray(i * lotSize * paymentSize, (i + 1) * lotSize * paymentSize)),
   }))
 }
 
+/** Returns the ID of the lot that each of some fast deposits will be in, by its reference. */
+export function ownLotsOf({ from, orders }: Subject, status: Status): Map<Hash, Hash> {
+  const lots = groupsOf(status, orders).flatMap(lotsOf)
+  return new Map(
+    lots.flatMap(({ ref, refs, payments }) => {
+      const id = lotId(from, ref, offerOf(orders[0]), payments)
+      return refs.map((each) => [each, id] as const)
+    }),
+  )
+}
+
+/** Takes the hash of the lot's payments. */
+export function lotId(from: Address, ref: Hash, offer: { feeBps: number; fillBy: number }, payments: Hash): Hash {
+  return idsOf(from, { ref, payments }, offer.fillBy)(offer.feeBps)
+}
+
 /** Encodes a lot once, since its ID is wanted at a hundred fees. */
-function idsOf(from: Address, { ref, payments }: Lot, fillBy: number): (feeBps: number) => Hash {
+function idsOf(from: Address, { ref, payments }: Omit<Lot, 'refs'>, fillBy: number): (feeBps: number) => Hash {
   const fields = hexToBytes(encodeAbiParameters(lotFields, [from, ref, 0, fillBy, payments]))
   return (feeBps) => {
     fields.set([feeBps >> 8, feeBps & 0xff], 3 * 32 - 2)

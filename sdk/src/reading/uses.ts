@@ -15,14 +15,15 @@ import { cancelledIn } from './search.ts'
 import { oldBatchesOf } from './version1.ts'
 
 /**
- * `expired` is a number behind the window. It may or may not have been paid, and never will be now.
+ * `expired` is a number behind the window. It may or may not have been paid, and never will be now. `filled` is a deposit that
+ * its source has not paid and a filler has, as when a reorg drops a fast deposit.
  */
-export type ReferenceState = 'unused' | 'paid' | 'cancelled' | 'expired'
+export type ReferenceState = 'unused' | 'paid' | 'filled' | 'cancelled' | 'expired'
 
 export type Question = { from: Address; reference: Reference }
 
 export type Use = Question & {
-  state: ReferenceState
+  state: Exclude<ReferenceState, 'filled'>
   ref: Hash
   /** The other spelling under which a text was paid: an unclean one, or one with or without its route's name. `ref` is then that spelling's. */
   twin?: string
@@ -90,6 +91,13 @@ export async function paidUsesOf(ledger: Ledger, questions: readonly Question[],
     if (!record) throw new Error(`The node of ${ledger.name} gave no state for a reference.`)
     return states[record.state] === 'paid' ? [{ ...each, state: 'paid', searchFrom: record.searchFrom, batches: zeroHash }] : []
   })
+}
+
+/** Returns those of a sender's references that this bridge has paid, by their hashes. */
+export async function paidRefsOf(ledger: Ledger, from: Address, refs: readonly Hash[], head: Head): Promise<Set<Hash>> {
+  const asked = refs.map((ref) => ({ from, ref }))
+  const records = asked.length > 0 ? await readRecords(ledger, asked, head) : undefined
+  return new Set(refs.filter((ref) => states[records?.get(from + ref)?.state ?? 0] === 'paid'))
 }
 
 async function readRecords(

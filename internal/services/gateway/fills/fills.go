@@ -95,9 +95,15 @@ func about(batch store.Batch, asked []Lacking) question {
 // End ends those members of the treasury's batch that a filler has paid, among some that it can no longer pay since some time.
 // Unless it returns an error, the others may go back to their queue. It may be repeated.
 func End(ctx context.Context, nodes *sending.Client, db *store.Store, number int64, unpaid []int64, since time.Time) error {
-	asked := make([]Lacking, len(unpaid))
-	for i, seq := range unpaid {
-		asked[i] = Lacking{Seq: seq, Since: since}
+	batch, err := db.Batch(ctx, number)
+	if err != nil || batch.FillFeeBps == 0 {
+		return err
+	}
+	var asked []Lacking
+	for i := range batch.Members {
+		if m := &batch.Members[i]; m.IsFollowed() && slices.Contains(unpaid, m.Seq) { // One that has ended or is in doubt stays so.
+			asked = append(asked, Lacking{Seq: m.Seq, Since: since})
+		}
 	}
 	answers, err := Ask(ctx, nodes, db, number, asked)
 	var ends []store.Report

@@ -116,6 +116,7 @@ const (
 	Erased             Doubt = "A reorg that was deeper than a lane waits has dropped or moved a transaction with which it ended, or one that had run without it."
 	Stranded           Doubt = "A reorg that was deeper than a lane waits has dropped it, and its batch cannot run again."
 	Revived            Doubt = "A reorg that was deeper than a lane waits has dropped the blocks by which the gateway gave it up, so an order or a batch that was signed earlier may have paid it."
+	PaidByEarlierBatch Doubt = "A reorg that was deeper than a lane waits has let a batch make it which had run without it."
 	LikeLateOrphan     Doubt = "A repair has let stand a transfer like this order, which may have been delivered after the gateway gave it up."
 	LikeLostOrphan     Doubt = "A repair has let stand a transfer like this one, and the database has lost whose it was."
 	BeforeUnreadRepair Doubt = "The database has lost data, and the nodes lack the logs of a repair that may have let this payment stand."

@@ -44,6 +44,13 @@ func (term *Term) NoteReturns(ctx context.Context, number int64, unpaid []int64,
 	})
 }
 
+// Returns has those of some payments of one queue, by Seq. It reads none of a payment that is newer than all that have come back.
+func (s *Store) Returns(ctx context.Context, queue Queue, queued []Payment) (map[int64][]Return, error) {
+	return reading(ctx, s, func(t *session) (map[int64][]Return, error) {
+		return t.returns(slices.DeleteFunc(seqsOf(queued), func(seq int64) bool { return seq > t.state.Queues[queue].Returned }))
+	})
+}
+
 // returns has those of some payments by Seq, newest first.
 func (t *session) returns(seqs []int64) (map[int64][]Return, error) {
 	bySeq := map[int64][]Return{}

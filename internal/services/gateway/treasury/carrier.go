@@ -79,7 +79,10 @@ func (c *carrier) Queues() []store.Queue {
 }
 
 // Plan implements dispatch.Carrier.
-func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Payment) (plan dispatch.Plan, _ error) {
+func (c *carrier) Plan(ctx context.Context, queue store.Queue, queued []store.Payment) (plan dispatch.Plan, err error) {
+	if plan.Batches, queued, err = c.setAsideRevived(ctx, queue, queued); err != nil || len(queued) == 0 {
+		return plan, err
+	}
 	orders := make([]client.Order, len(queued))
 	for i, p := range queued {
 		orders[i] = c.orderFor(&p)

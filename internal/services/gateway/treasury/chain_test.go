@@ -252,6 +252,26 @@ func TestAPaymentThatADeepReorgPaysInTwoBatchesIsListed(t *testing.T) {
 	})
 }
 
+func TestAQueuedPaymentThatADeepReorgHasMadeIsNotSentAgain(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, revived := l.StartPayer(t, t.TempDir(), 10*dollar), some("revived", 1, store.Instant, suspect, dollar)
+		revived[0].Request.InstantOnly = true
+		revive := revertBatch(l, p, revived)
+		time.Sleep(4 * time.Second)
+		setRefused(l, false)
+		setBalance(l, protocol.Brindle, 0)
+		p.Await(payments.Queued, "float_short", revived...)
+		revive()
+		p.ExpectHolds(suspect, 0, dollar)
+		listed := p.AwaitDoubt(payments.Sending, revived[0].Key)
+		if err := p.Settle(listed.ID, payment.Unpaid); err == nil || listed.Shown.Status != payments.Succeeded {
+			t.Errorf("it is listed as %q, and settling it as unpaid gets %v", listed.Evidence(), err)
+		}
+		must.NoError(t, p.Settle(listed.ID, "succeeded"))
+		p.Await(payments.Succeeded, "", revived...)
+	})
+}
+
 // moveBack puts all transactions of Brindle's last blocks into the first of them.
 func moveBack(l *gatewaytest.Ledgers, blocks int) {
 	l.With(func(w *audittest.World) {
