@@ -157,6 +157,9 @@ func (c *Carrier) look(ctx context.Context, now time.Time) error {
 		if s.isLevel = false; isReorg || s.isShort {
 			s.doubt()
 		}
+		if isReorg {
+			s.forgetOffers()
+		}
 	}
 	return nil
 }

@@ -193,6 +193,18 @@ func TestATransferGoesOnSoonAfterTheMinimumIsLowered(t *testing.T) {
 	w.expectCalls(2, 0)
 }
 
+func TestAnOfferThatAReorgHasUndoneDoesNotCount(t *testing.T) {
+	w := newWorld(t, nil)
+	w.burnTo(toCedar, carol, protocol.Payment{Recipient: bob, Amount: usualAmount}, protocol.Payment{Recipient: w.routes[1].Brindle.Token, Amount: usualAmount})
+	w.deliver()
+	for range 3 {
+		w.run(3)
+		w.expect(1, 1)
+		w.home.Reorg(4, false)
+		w.expect(0, 2)
+	}
+}
+
 func TestSteadyNewsDoesNotKeepTheSearchFromOldBlocks(t *testing.T) {
 	s, oldest := newShelf(Route{}, nil, nil), uint64(1_000)
 	for step := range int64(20) {

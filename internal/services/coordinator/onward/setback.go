@@ -107,3 +107,13 @@ func (p *parcel) noteOffer(now time.Time) {
 		p.held = obstacle{reason: "its Vault has passed a transfer over", until: now.Add(offerAgainAfter)}
 	}
 }
+
+// forgetOffers follows a reorg, which may have undone them.
+func (s *shelf) forgetOffers() {
+	for _, p := range s.parcels {
+		if p.offers > 1 {
+			p.held = obstacle{}
+		}
+		p.offers = 0
+	}
+}
