@@ -199,6 +199,7 @@ func (t *session) savePlaces(b *Batch, steps []transition) {
 		case !s.Due.IsZero():
 			to.stage, due = deferred, max(s.Due.UnixMicro(), 1)
 		}
+		to.isWithheld = to.stage == deferred && payment.IsWithheld(s.Reason)
 		if t.setSlot(s.seq, to); to.stage.hasVerdict() {
 			rows = append(rows, row{[]int64{s.seq, due, int64(to.queue), int64(to.account)}, encodeRow(reasonFormat, &s.Reason)})
 		} else if from.stage.hasVerdict() {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -132,17 +133,34 @@ func (db *DB) Directory(ctx context.Context, age time.Duration) (*Directory, err
 func (db *DB) readDirectory(ctx context.Context, known *Directory) (*Directory, error) {
 	next, err := across(ctx, db, func(routes []*session) (*Directory, error) { return directoryAfter(routes, known) })
 	if err == nil && next.Version < known.Version && !next.IsUnconfirmed {
-		// SECURITY: the change that is gone may have revoked a key.
-		return nil, cmp.Or(db.MarkAllStale(ctx, wentBack), fmt.Errorf("%w: %s", ErrStale, wentBack))
+		return nil, db.confirmLostChange(ctx, known.Version)
 	}
 	return next, err
+}
+
+// confirmLostChange asks the server that takes writes, since a reader may have reached a primary that has been replaced.
+//
+// SECURITY: the change that is gone may have revoked a key.
+func (db *DB) confirmLostChange(ctx context.Context, version int64) error {
+	var isLost bool
+	if err := db.writeDirectory(ctx, func(_ *session, h header, _ int64) error { isLost = h.Version < version; return nil }); err != nil {
+		return err
+	} else if !isLost {
+		db.db.Reconnect()
+		return errUnsteady
+	}
+	return cmp.Or(db.MarkAllStale(ctx, wentBack), fmt.Errorf("%w: %s", ErrStale, wentBack))
 }
 
 // directoryAfter reads only the accounts that have changed since a known Directory, unless the database has lost that one.
 func directoryAfter(routes []*session, known *Directory) (*Directory, error) {
 	t, next, isLogged := routes[0], *known, map[int64]bool{}
 	t.queueSet(isLogged, "SELECT number FROM gateway_directory_log WHERE number = $1", known.Version)
+	changes := t.queueChanges("number > $1 ORDER BY number", known.Version)
 	losses, err := readHeader(routes, &next.header)
+	if err == nil && slices.ContainsFunc(*changes, func(c loggedChange) bool { return c.isMissing() || c.logged > next.Version }) {
+		return nil, errAccountIsOld
+	}
 	if next.IsUnconfirmed = losses != next.Confirmed; err != nil || next.Version == known.Version {
 		return &next, err
 	}
@@ -163,6 +181,25 @@ func directoryAfter(routes []*session, known *Directory) (*Directory, error) {
 		next.Accounts[account.Name] = account
 	}
 	return &next, err
+}
+
+// loggedChange has the number of an entry of the log, and the version of its account's row, which the same commit raised.
+type loggedChange struct{ account, logged, stored int64 }
+
+// SECURITY: a disk that drops a write returns the row's older version, in which a revoked key works.
+func (c loggedChange) isMissing() bool { return c.account != 0 && c.stored < c.logged }
+
+var errAccountIsOld = fmt.Errorf("%w: an account lacks a change that its log has", errCorrupt)
+
+func (t *session) queueChanges(where string, args ...any) *[]loggedChange {
+	found := new([]loggedChange)
+	t.queue(func(rows scanner) error {
+		var c loggedChange
+		err := rows.Scan(&c.account, &c.logged, &c.stored)
+		*found = append(*found, c)
+		return err
+	}, "SELECT account, number, coalesce((SELECT version FROM gateway_directory WHERE id = account), 0) FROM gateway_directory_log WHERE "+where, args...)
+	return found
 }
 
 // readHeader also loads some routes' states, and returns the sum of their Losses.

@@ -34,7 +34,11 @@ type Edited struct {
 func (db *DB) EditAccount(ctx context.Context, edit Edit, apply func(*Account, *payments.AccountChange) error) (after Edited, _ error) {
 	id := shortOfText(edit.Account)
 	err := db.editDirectory(ctx, &edit, func(t *session, h *header, losses int64, isRepeat bool) error {
+		changes := t.queueChanges("account = $1 ORDER BY number DESC LIMIT 1", id)
 		stored, err := decodeRows[Account](t, "SELECT body FROM gateway_directory WHERE id = $1", id)
+		if slices.ContainsFunc(*changes, loggedChange.isMissing) {
+			return errAccountIsOld
+		}
 		if after.Account = append(stored, Account{})[0]; err != nil || isRepeat {
 			return err
 		}

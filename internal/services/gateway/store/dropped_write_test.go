@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/internal/services/gateway/payment"
 	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/transfer"
@@ -73,6 +74,44 @@ func TestAnOlderStatusIsNeitherShownNorActedOn(t *testing.T) {
 				f.expectProof()
 			})
 		}
+	}
+}
+
+func TestAnOrderThatWasWithheldIsNotSentIfADiskDropsTheWrite(t *testing.T) {
+	for _, c := range []struct {
+		table      string
+		isDeferred bool
+	}{{"gateway_pages", false}, {"gateway_verdicts", true}} {
+		f := replicaOf(t, filepath.Join(t.TempDir(), "gateway.db")).lead(time.Minute)
+		one := order("1")
+		one.Request.Order.ValidBefore = uint64(time.Now().Add(time.Hour).Unix())
+		f.accept(one)
+		planned := f.plan(SponsoredBurns, 1)
+		if c.isDeferred {
+			f.judge(Verdict{Seq: 1, Until: time.Now(), Reason: payments.Reason{Code: "funds_short"}})
+		}
+		f.dropWrites(c.table, func() { f.equal(ok(f.Cancel(t.Context(), IDOf("1"))).Reason.Code, payment.Cancelling) })
+		f.is(f.trySeal(planned), ErrStale)
+		f.expectProof()
+	}
+}
+
+func TestARevokedKeyDoesNotWorkAgainIfADiskDropsTheWrite(t *testing.T) {
+	setKeys := func(f *fixture, keys ...Key) error {
+		return errOf(f.EditAccount(f.Context(), Edit{AccountChange: payments.AccountChange{Account: "acme"}}, func(a *Account, _ *payments.AccountChange) error {
+			a.Keys = keys
+			return nil
+		}))
+	}
+	for _, use := range []func(*fixture) error{
+		func(f *fixture) error { return errOf(f.Directory(f.Context(), 0)) },
+		func(f *fixture) error { return setKeys(f) },
+	} {
+		f := replicaOf(t, databasetest.Postgres(t))
+		f.is(setKeys(f, Key{SHA256: "stolen"}), nil)
+		f.dropWrites("gateway_directory", func() { f.is(setKeys(f), nil) })
+		f.is(use(f), errCorrupt)
+		f.expectProof()
 	}
 }
 

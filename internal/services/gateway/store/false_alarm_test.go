@@ -134,3 +134,19 @@ func TestAProofOfWholenessUndoesNoOtherAlarm(t *testing.T) {
 		f.is(f.tryAccept("new"), ErrStale)
 	}
 }
+
+func TestAReaderThatReachesAnOldServerDoesNotCallTheAccountsLost(t *testing.T) {
+	folder := t.TempDir()
+	f := replicaOf(t, filepath.Join(folder, "gateway.db"))
+	f.deposits(1, 1)
+	f.is(f.BackUp(t.Context(), filepath.Join(folder, "old.db")), nil)
+	ok(replicaOf(t, f.location).EditAccount(t.Context(), Edit{AccountChange: payments.AccountChange{Account: "acme"}}, func(*Account, *payments.AccountChange) error { return nil }))
+	ok(f.Directory(t.Context(), 0))
+
+	old := ok(database.Open(filepath.Join(folder, "old.db"), database.Options{}))
+	defer old.Close()
+	f.db.Reader, old.Reader = old.Reader, f.db.Reader
+	f.is(errOf(f.Directory(t.Context(), 0)), errUnsteady)
+	f.db.Reader, old.Reader = old.Reader, f.db.Reader
+	f.is(f.tryAccept("new"), nil)
+}

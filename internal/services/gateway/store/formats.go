@@ -363,7 +363,7 @@ func slotsFormat(c *coder, slots *[pageSize]slot) {
 		if number(c, &s.stage); s.stage != vacant {
 			number(c, &s.queue)
 			hasAccount, hasDeparted := s.account != 0, s.departures != 0
-			if c.flag(&s.isRefill, &hasAccount, &hasDeparted); hasAccount {
+			if c.flag(&s.isRefill, &hasAccount, &hasDeparted, &s.isWithheld); hasAccount {
 				number(c, &s.account)
 			}
 			if hasDeparted {

@@ -53,7 +53,9 @@ type slot struct {
 	amount   protocol.Amount
 	batch    int64  // or 0
 	account  uint64 // its accountMark
-	// departures counts the times that it has left the queue.
+	// isWithheld repeats what its verdict says, if this release stored that.
+	isWithheld bool
+	// departures counts the times that it has left the queue, or been withheld in it.
 	departures uint64
 }
 
@@ -150,7 +152,7 @@ func (t *session) setSlot(seq int64, s slot) {
 			queue.Returned = max(queue.Returned, seq)
 		}
 	}
-	if old.stage.isQueued() && !s.stage.isQueued() {
+	if old.stage.isQueued() && (!s.stage.isQueued() || s.isWithheld && !old.isWithheld) {
 		s.departures++
 		t.post(searches, departureTerm(seq, s.departures), seq)
 	}

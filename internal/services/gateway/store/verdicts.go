@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (t *session) verdicts(seqs []int64) (map[int64]Verdict, error) {
 	if len(seqs) == 0 {
 		return verdicts, nil
 	}
-	return verdicts, t.each(func(rows scanner) error {
+	err := t.each(func(rows scanner) error {
 		var v Verdict
 		var due int64
 		var body []byte
@@ -116,4 +117,11 @@ func (t *session) verdicts(seqs []int64) (map[int64]Verdict, error) {
 		verdicts[v.Seq] = v
 		return err
 	}, "SELECT seq, due, reason FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
+	// SECURITY: a disk that drops a write returns an older verdict, and an order that was cancelled or denied would be sent.
+	if err == nil && slices.ContainsFunc(seqs, func(seq int64) bool { return t.slot(seq).isWithheld && !payment.IsWithheld(verdicts[seq].Reason) }) {
+		err = errVerdictIsOld
+	}
+	return verdicts, err
 }
+
+var errVerdictIsOld = fmt.Errorf("%w: an order that has been withheld has another reason", errCorrupt)
