@@ -29,6 +29,9 @@ It compares only rows that the lock guards, and arrivals, which are only ever ad
 
 Only a route that was stopped for damage alone goes back. A copy, a lost commit or a recovery under way still needs `recover`, which makes the same check first.
 
+On four cores of a machine at a load average of 230, `BenchmarkCheckWhole` took 1.6 s on SQLite and 1.7 s on PostgreSQL for 100,000 keys of pruned payments. With 100,000 stored payments too, it took 6.4 s and 4.8 s.
+That is about 17 µs for a key and 30 to 50 µs for a payment, on one connection. Every recovery now waits for it, so a hundred million keys add about half an hour, if it grows in proportion. No larger database was timed.
+
 ## The test
 
 The gateway's simulation runs on SQLite, so it could find none of this. `TestReplicasThatRaceRaiseNoFalseAlarm` has four replicas upgrade a database of 0.3.0 or 0.4.0 on a real PostgreSQL, and then

@@ -12,4 +12,5 @@ Each replica also read all of them four times a second for its backlog, and a fo
 A leader's write goes on after one step, so its lease and its batches never wait for a burst. Any other write repeats steps until it has all that was acknowledged before it.
 New payments get 429 `queue_full` while the arrivals and the unfolded log together have over 4 MB. That count is the database's, and replaces each replica's count of its own payments.
 
-**Cost.** A write and an acceptance each have one more statement, in a round trip that they made already. One arrival is never split, so a step can have a whole commit of up to 1,999 payments.
+**Cost.** In three alternating runs of `BenchmarkLoad/postgres-3000` on a busy machine, the server took 212, 223 and 209 µs for a payment, against 198, 205 and 199 under 0.4.0. The p99 was 194, 64 and 72 ms, against 75, 62 and 87.
+Those include the release's other changes to the store. A write and an acceptance each have one more statement, in a round trip that they made already. One arrival is never split, so a step can have a whole commit of up to 1,999 payments.
