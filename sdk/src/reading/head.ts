@@ -50,7 +50,8 @@ export async function readHead(trestle: Trestle, ledger: Ledger, { minBlock, sig
 
   const { block, company } = newest
   company.size++
-  const { hash, parentHash, number, timestamp, baseFeePerGas, gasLimit } = block
+  const { hash, parentHash, number, timestamp, baseFeePerGas } = block
+  const gasLimit = block.gasLimit || 2n ** 63n // A block that states none sets no limit, as in the Go client.
   const prices = { baseFeePerGas, gasLimit, isAmsterdam: Boolean(Object(block).blockAccessListHash) } // EIP-7928 came with it.
   const time = new Date(1000 * Number(timestamp)).toISOString().replace('.000', '')
   const asOf = { [side]: Number(number), [`${side}_hash`]: hash, [`${side}_time`]: time, time }
