@@ -52,6 +52,12 @@ func (f *flights) charge(number int64, gas map[string]int64) {
 	}
 }
 
+func (f *flights) isAwaited(number int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byNumber[number] != nil && f.byNumber[number].isAwaited()
+}
+
 func (f *flights) of(queue store.Queue) (sum flight) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -14,11 +14,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const (
-	// headsPerPage is how many open batches one query lists.
-	headsPerPage = 4_000
-)
-
 // leader is a Dispatcher during one term.
 type leader struct {
 	*Dispatcher
@@ -79,10 +74,21 @@ func (l *leader) start(ctx context.Context) error {
 			depositors.Add(1)
 		}
 	}
+	var burnOrders sync.WaitGroup // the carrier of customers' burns, until it has taken its batches
+	if l.carriers[store.SponsoredBurns] != nil {
+		burnOrders.Add(1)
+	}
 	for _, carrier := range carriers {
 		l.tasks.Go(func() {
+			hasBurnOrders := carrier == l.carriers[store.SponsoredBurns]
+			if !hasBurnOrders && !isDepositor(carrier) { // It may have the same key, and would take their nonces.
+				burnOrders.Wait()
+			}
 			if err := l.takeOver(ctx, uncarried[carrier]); err != nil {
 				l.end(err)
+			}
+			if hasBurnOrders {
+				burnOrders.Done()
 			}
 			// SECURITY: each queue of deposits counts the other's batches against the caps, or both could be given the same room.
 			if isDepositor(carrier) {
@@ -113,42 +119,6 @@ func (l *leader) start(ctx context.Context) error {
 }
 
 func isDepositor(c Carrier) bool { return c.Queues()[0].Source() == protocol.Ashgrove }
-
-// takeOver takes one carrier's inherited batches.
-func (l *leader) takeOver(ctx context.Context, numbers []int64) error {
-	for _, number := range numbers {
-		reading, cancel := context.WithTimeout(ctx, stepTimeout)
-		batch, err := l.options.Store.Batch(reading, number)
-		if cancel(); err != nil {
-			return fmt.Errorf("read batch %d: %w", number, err)
-		}
-		l.take(ctx, true, batch)
-	}
-	l.inheriting.Add(-1)
-	return nil
-}
-
-// inherit follows the open batches that are carried, and returns the numbers of the others.
-func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
-	uncarried := map[Carrier][]int64{}
-	for after := int64(0); ; {
-		reading, cancel := context.WithTimeout(ctx, stepTimeout)
-		page, err := l.options.Store.OpenHeads(reading, after, headsPerPage)
-		if cancel(); err != nil {
-			return nil, err
-		}
-		for _, head := range page {
-			if after = head.Number; head.IsCarried {
-				l.followers[head.Queue].add(&followed{number: head.Number})
-			} else {
-				uncarried[l.carriers[head.Queue]] = append(uncarried[l.carriers[head.Queue]], head.Number)
-			}
-		}
-		if len(page) < headsPerPage {
-			return uncarried, nil
-		}
-	}
-}
 
 // take has batches that are on disk sent and followed. Only those that are expected in a block are urgent.
 func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {

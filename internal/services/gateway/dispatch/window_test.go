@@ -108,3 +108,19 @@ func TestOrdersLeaveAThirdOfEachBlockAndSayWhyTheyWait(t *testing.T) {
 		w.succeed(ids...)
 	})
 }
+
+func TestNoOrderOfABusySenderIsOvertakenWhenALostTransactionsLeaderDies(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.start("a")
+		time.Sleep(3 * time.Second)
+		w.Halt(protocol.Brindle, true)
+		first.SwallowTransactions(true)
+		ids := w.stream(2, func(tenth int, _ []store.ID) { first.SwallowTransactions(tenth < 6) })
+		time.Sleep(time.Second)
+		first.kill()
+		w.Halt(protocol.Brindle, false)
+		ids = append(ids, w.accept(instant(""))...)
+		w.start("b").Delay(50 * time.Millisecond)
+		w.succeed(ids...)
+	})
+}
