@@ -39,6 +39,7 @@ type Surroundings struct {
 type Replica struct {
 	Surroundings
 	config Config
+	spread dispatch.Spread
 	// handler is nil until the database is open.
 	handler atomic.Pointer[http.Handler]
 	server  *intake.Server // It is set before any task starts.

@@ -73,7 +73,7 @@ func (w *Worker) prepare(r *Replica, replicaName string, db *store.Store) (*inta
 	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{w.Key.Address(), w.SponsorKey.Address()}), Ledgers: w.BookLedgers, Deployment: w.Deployment}
 	var route *intake.Route
 	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: w.Bridge, Replica: replicaName, IsAlone: !database.IsPostgres(r.config.Location()),
+		Store: db, Client: w.Bridge, Replica: replicaName, Spread: &r.spread, IsAlone: !database.IsPostgres(r.config.Location()),
 		Screen: r.Screen, Followed: books.Keep, Log: w.Log, Registry: w.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			room := new(sending.SharedRoom)

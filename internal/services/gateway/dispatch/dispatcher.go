@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -30,6 +31,8 @@ type Options struct {
 	Replica string
 	// IsAlone means that no other replica can use the database.
 	IsAlone bool
+	// Spread is that of the replica's other routes, or nil if it has none.
+	Spread *Spread
 	// Carriers is called at the start of each term, with a context that ends with the term. After an error the lease is given up.
 	Carriers func(ctx context.Context, term *store.Term) ([]Carrier, error)
 	Screen   Screener // nil allows every payment
@@ -55,6 +58,7 @@ type Dispatcher struct {
 
 // New returns a Dispatcher that does nothing until it is Run.
 func New(options Options) *Dispatcher {
+	options.Spread = cmp.Or(options.Spread, new(Spread))
 	hook := &watchedHook{screener: options.Screen}
 	if options.Screen != nil {
 		options.Screen = hook.ask

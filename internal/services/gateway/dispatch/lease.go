@@ -31,6 +31,7 @@ const (
 var (
 	errLeaseLapsed = errors.New("the lease could not be renewed in time")
 	errCutOff      = errors.New("a ledger is out of reach")
+	errRelieved    = errors.New("a replica that leads fewer routes has asked for this one")
 	errUnfit       = errors.New("it cannot screen or cannot send, and another replica may be able to")
 )
 
@@ -50,34 +51,49 @@ func (d *Dispatcher) isCutOff(side protocol.Side) bool {
 
 // giveWay ends a term, unless that has just been tried.
 func (d *Dispatcher) giveWay(end context.CancelCauseFunc) {
-	if !d.options.IsAlone && !d.hasGivenWay() {
+	if !d.options.IsAlone && !d.hasGivenWay(caretakerTerm) {
 		d.gaveWayAt.Store(new(time.Now()))
 		end(errUnfit)
 	}
 }
 
-func (d *Dispatcher) hasGivenWay() bool {
+func (d *Dispatcher) hasGivenWay(within time.Duration) bool {
 	at := d.gaveWayAt.Load()
-	return at != nil && time.Since(*at) < caretakerTerm
+	return at != nil && time.Since(*at) < within
 }
 
 func (d *Dispatcher) campaign(ctx context.Context) {
 	takenAt := time.Now() // when the lease was last known to have a holder
+	spread, route, replica := d.options.Spread, d.options.Client.Route.Name, d.options.Replica
+	var wasRelieved bool
 	service.Loop(ctx, d.options.Log.With("task", "lease"), nil, standEvery, func(ctx context.Context) error {
 		asking, cancel := context.WithTimeout(ctx, leaseLife)
 		defer cancel()
-		if leader, err := d.options.Store.Leader(asking); err != nil || leader != "" {
-			takenAt = time.Now()
+		leader, err := d.options.Store.Leader(asking)
+		if spread.see(route, leader); err != nil || leader != "" {
+			takenAt, wasRelieved = time.Now(), false
+			if err == nil && d.reachesLedgers() && !d.hasGivenWay(shyFor) && spread.mayAsk(replica, route, time.Now()) {
+				return d.options.Store.AskForLease(asking, replica, leaseLife)
+			}
 			return err
-		} else if (!d.reachesLedgers() || d.hasGivenWay()) && time.Since(takenAt) < headStart {
+		}
+		wait := spread.wait(replica)
+		if d.options.IsAlone {
+			wait = 0
+		}
+		if !d.reachesLedgers() || d.hasGivenWay(caretakerTerm) || wasRelieved {
+			wait = headStart
+		}
+		if time.Since(takenAt) < wait {
 			return nil
 		}
-		term, err := d.options.Store.Lease(asking, d.options.Replica, leaseLife)
+		term, err := d.options.Store.Lease(asking, replica, leaseLife)
 		if errors.Is(err, store.ErrNotLeader) {
 			return nil
 		} else if err == nil {
+			spread.see(route, replica)
 			d.serve(ctx, term)
-			takenAt = time.Now()
+			takenAt, wasRelieved = time.Now(), term.IsAskedFor()
 		}
 		return err
 	})
@@ -128,6 +144,8 @@ func (d *Dispatcher) hold(ctx context.Context, term *store.Term) error {
 		err := term.Renew(asking)
 		cancel()
 		switch {
+		case err == nil && term.IsAskedFor():
+			return errRelieved
 		case err == nil:
 			renewedAt = askedAt
 		case errors.Is(err, store.ErrNotLeader):

@@ -77,7 +77,8 @@ func (h *holder) Resign(ctx context.Context) error {
 	})
 }
 
-const dispatching = "dispatch"
+// relieving is the job of a replica that has asked for the lease of dispatching.
+const dispatching, relieving = "dispatch", "relieve"
 
 // Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
 type Term struct {
@@ -92,6 +93,7 @@ type Term struct {
 	// hasFound says whether gateway_found had rows at that time.
 	hasFound        atomic.Bool
 	followsRecovery atomic.Bool
+	isAskedFor      atomic.Bool
 }
 
 // FollowsRecovery reports whether a recovery had ended within the retention, when a queue was last read.
@@ -105,6 +107,17 @@ func (s *Store) Lease(ctx context.Context, replica string, life time.Duration) (
 	}
 	return term, nil
 }
+
+// AskForLease asks the leader to resign, if it renews its lease within some time.
+func (s *Store) AskForLease(ctx context.Context, replica string, within time.Duration) error {
+	return s.write(ctx, func(t *session) error {
+		put(&t.state.Leases, relieving, lease{Replica: replica, Token: t.state.Leases[dispatching].Token, Renewed: t.now, Expires: t.now + within.Microseconds()})
+		return nil
+	})
+}
+
+// IsAskedFor reports whether another replica had asked for this term's lease, when that was last renewed.
+func (term *Term) IsAskedFor() bool { return term.isAskedFor.Load() }
 
 // Leader returns the replica whose lease is running, or "".
 func (s *Store) Leader(ctx context.Context) (string, error) {
@@ -129,6 +142,8 @@ func (term *Term) Renew(ctx context.Context) error {
 	var firsts [len(Queues)]firstPage
 	return term.together(ctx, part{isFirst: true, queueReads: func(t *session) { term.queueFirstPages(t, &firsts) }, do: func(t *session) error {
 		t.raiseFirstPages(firsts)
+		asked := t.state.Leases[relieving]
+		term.isAskedFor.Store(asked.Token == term.token && asked.lastsAt(t.now))
 		return term.checkHistory(t)
 	}})
 }
