@@ -1,6 +1,7 @@
 package following
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -54,6 +55,7 @@ type windowBlock struct {
 	bytes  int
 	uses   map[uint64]int // the log that uses each reference, by the reference's hash
 	fills  map[common.Hash][]loggedFill
+	firsts [boxes][protocol.Lanes]uint64 // the first entry of each lane, or zero
 
 	// These take in the window's earlier blocks. They are zero until it has such a log.
 	ends     [boxes][protocol.Lanes]protocol.Position
@@ -107,7 +109,7 @@ func (b *windowBlock) index(contracts bridge.Bridge, first uint64) error {
 			in = outbox
 		}
 		err = b.expect(in, run.Lane, run.Before, first)
-		b.ends[in][run.Lane] = run.End
+		b.firsts[in][run.Lane], b.ends[in][run.Lane] = cmp.Or(b.firsts[in][run.Lane], run.First()), run.End
 	}
 	b.uses, b.fills = map[uint64]int{}, map[common.Hash][]loggedFill{}
 	for i := 0; i < len(b.logs) && err == nil; i++ {
@@ -165,7 +167,7 @@ func (w *window) cutAfter(block uint64) {
 // runs decodes the events of an entry's chunk, in the block that has the entry. It returns none if the window lacks that block.
 func (w *window) runs(in box, lane int, number uint64) (runs []bridge.Run) {
 	i := sort.Search(len(w.blocks), func(i int) bool { return w.blocks[i].ends[in][lane].Count >= number })
-	if i == len(w.blocks) {
+	if i == len(w.blocks) || w.blocks[i].firsts[in][lane] == 0 || w.blocks[i].firsts[in][lane] > number {
 		return nil
 	}
 	var logs []types.Log

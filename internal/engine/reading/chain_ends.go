@@ -19,20 +19,24 @@ type ChainEnds struct {
 }
 
 // ChainEnds is LastLink, with the last links that are final.
-func (c *Reader) ChainEnds(ctx context.Context, side protocol.Side, sender common.Address) (ends ChainEnds, _ error) {
+func (c *Reader) ChainEnds(ctx context.Context, side protocol.Side, sender common.Address) (ChainEnds, error) {
 	at, err := c.Ledgers[side].LookCurrent(ctx)
 	if err != nil {
-		return ends, err
+		return ChainEnds{}, err
 	}
-	rule, err := at.Rule(ctx)
+	return at.chains.Get(ctx, sender, func() (ChainEnds, error) { return at.chainEnds(ctx, sender) })
+}
+
+func (v *View) chainEnds(ctx context.Context, sender common.Address) (ends ChainEnds, _ error) {
+	rule, err := v.Rule(ctx)
 	if err != nil {
 		return ends, err
 	}
-	state, _ := at.State(ctx) // rule has read it.
+	state, _ := v.State(ctx) // rule has read it.
 	ends.Limits = state.Limits()
-	ends.Last, err = at.LastLink(ctx, sender)
+	ends.Last, err = v.LastLink(ctx, sender)
 	for lane, later := 0, ends.Last; lane < protocol.Lanes && err == nil; lane++ {
-		later, err = at.LastLinkBy(ctx, state, sender, rule.FinalBlock(lane, at.Head.Number), later)
+		later, err = v.LastLinkBy(ctx, state, sender, rule.FinalBlock(lane, v.Head.Number), later)
 		ends.Final[lane] = later
 	}
 	return ends, err

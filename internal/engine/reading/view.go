@@ -38,6 +38,7 @@ type View struct {
 	funds    Memo[common.Address, Funds]
 	Pages    Memo[page, logged]
 	links    Memo[common.Address, ChainEnd]
+	chains   Memo[common.Address, ChainEnds]
 	Tallies  Memo[EntryID, bridge.Tally] // of the outbox
 	features Memo[struct{}, bridge.Features]
 	others   Memo[*Ledger, *View]

@@ -99,10 +99,13 @@ func repeat(ctx context.Context, log *slog.Logger, interval time.Duration, step 
 	})
 }
 
-// afterStep returns the context in which a step stores its progress. If the step has run out of time, that has time of its own.
-func afterStep(ctx context.Context) (context.Context, context.CancelFunc) {
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		ctx = context.WithoutCancel(ctx)
-	}
-	return context.WithTimeout(ctx, silenceLimit)
+// afterStep returns the context in which a step stores its progress. It has a time limit of its own, and ends if the step is cancelled.
+func afterStep(step context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(step), stepTimeout)
+	stop := context.AfterFunc(step, func() {
+		if errors.Is(step.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return ctx, func() { stop(); cancel() }
 }
