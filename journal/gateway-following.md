@@ -61,4 +61,5 @@ to the gateway's requests, 860 a second over six nodes. The last two changes ans
 
 - With three nodes every read is made three times, and each read of logs is followed by a check of the node's branch.
 
-[gateway-dispatch-review.md](gateway-dispatch-review.md) has the later changes to watches, visits and takeovers.
+[gateway-dispatch-review.md](gateway-dispatch-review.md) has the later changes to watches, visits and takeovers, and
+[following-forwards.md](following-forwards.md) the way of reading logs that replaced this one.
