@@ -2,7 +2,7 @@ version: "2"
 
 run:
   allow-parallel-runners: true
-  build-tags: [anvil, deploy]
+  build-tags: [anvil, deploy, known]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused

@@ -2,7 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim sim-gateway sim-filler fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
-.PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors test-deploy
+.PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors test-deploy test-known
 .PHONY: contracts build-contracts typescript real-release version1 test-moves gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web reference
 
 GOLANGCI_VERSION := v2.15.0
@@ -116,6 +116,10 @@ test-moves: tools real-release
 # Checks a release of the last commit with the real Helm, Kubernetes, Compose and an OCI unpacker. It needs Linux and micromamba.
 test-deploy: tools sdk .tools/umoci .tools/deploy
 	$(LAB_TEST) -count 1 -tags deploy ./release
+
+# Shows the open bugs that take a whole network. It takes about five minutes, so CI leaves it out.
+test-known: tools build sdk .tools/deploy
+	$(LAB_TEST) -count 1 -tags known ./known
 
 test-sdk-errors: sdk
 	npx tsx --test sdk/test/errors.test.ts sdk/test/failover.test.ts sdk/test/fees.test.ts sdk/test/lanes.test.ts

@@ -3,7 +3,7 @@ Test: go test -C lab ./sim/fillersim -run 'TestAStallInOneLaneStopsTheOthers|Tes
 
 # A filler went on filling while the route was stalled
 
-**Found by** two independent testers of 0.4.0, as dash-3 and core-4.
+**Found by** two independent testers of 0.4.0.
 
 **How it showed.** With too few signers, it refused small deposits, said that the route was stalled, and filled one of 4,900. And three hours after the home ledger's finality tag had stopped, it was ready and filled 897.30, which it lost.
 

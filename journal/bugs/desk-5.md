@@ -1,12 +1,14 @@
 Status: fixed
-Test: go test ./internal/services/gateway/intake -run TestAFillersFeeOnTopCountsTowardsTheLargestPayment
+Test: go test ./internal/tools/payroll -run TestARefusalDoesNotFailARow
 
-# A fast row took more than `max_amount` from the treasury
+# A row that its own run had queued became `failed`, and was paid twice
 
-**Found by** an independent tester of 0.4.0.
+**Found by** an independent test of the clients. The API key lost the scope `pay` during the run. Another payer then took the row over.
 
-**How it showed.** A row of 10,000 that offered fillers 1% took 10,101.01 under a limit of 10,000.
+**Cause.** The fix of [use-4](use-4.md) counted earlier runs and unanswered requests as attempts, and not a request that the gateway had taken.
 
-**Cause.** A row's fee goes on top of its amount. The day's limit counted both, and `max_amount` only the amount.
+**Fix.** That counts too, so the row stays `pending`.
 
-**Fix.** Both compare what the treasury pays.
+**Test.** It fails without the fix. The original case passes on the real programs.
+
+**Cost.** None.
