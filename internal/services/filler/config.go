@@ -63,7 +63,8 @@ type Policy struct {
 	// CoinPrice is the dollars that one of the destination's native coins is worth, for valuing gas. Too high a price only passes
 	// over small deposits.
 	CoinPrice protocol.Amount `toml:"coin_price"`
-	// MinLifetime is how long a deposit must have left before it expires.
+	// MinLifetime is how long a deposit must have left before it expires. A spent daily cap takes up to 25 hours to come back, and
+	// the clients give a fast deposit 26.
 	MinLifetime service.Duration `toml:"min_lifetime"`
 	// MaxStall is how long a final deposit may wait for its mint before the filler stops filling the route.
 	MaxStall service.Duration `toml:"max_stall"`
@@ -91,7 +92,7 @@ func DefaultConfig() Config {
 	return Config{Ashgrove: nodes, Brindle: RouteConfig{Nodes: nodes, MaxFeeGwei: 500, MaxTxGas: params.MaxTxGas, Policy: Policy{
 		MaxAtRisk: 25_000 * protocol.Unit, MaxPerSender: 5_000 * protocol.Unit, LossWindow: service.Duration{Duration: 7 * 24 * time.Hour},
 		MinFeeBps: 1, CoinPrice: 5_000 * protocol.Unit,
-		MinLifetime: service.Duration{Duration: 24 * time.Hour}, MaxStall: service.Duration{Duration: time.Minute},
+		MinLifetime: service.Duration{Duration: 25*time.Hour + 30*time.Minute}, MaxStall: service.Duration{Duration: time.Minute},
 	}}}
 }
 

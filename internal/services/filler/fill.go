@@ -124,8 +124,7 @@ func (f *Filler) whyNotLane(ctx context.Context, q *queue) error {
 		return nil
 	}
 	next := q.runOf(cursor.Count + 1)
-	waiting := capped(new(big.Int).Sub(tip.Value, next.At(cursor.Count).Value))
-	if room := min(protocol.Amount(f.dest.status.Allowance.DailyRoom[q.lane]), f.dest.mintRoom); waiting > room {
+	if waiting, room := f.waitingWith(q.lane), f.roomOf(q.lane); waiting > room {
 		return fmt.Errorf("deposits of %s dollars wait, and the daily cap and the token leave room to mint %s", waiting, room)
 	}
 	if backlog := f.dest.backlogs[q.lane]; backlog.Count > f.passedCount(q) && f.dest.head.Time <= backlog.EndsAt() {
@@ -143,6 +142,23 @@ func (f *Filler) whyNotLane(ctx context.Context, q *queue) error {
 		}
 	}
 	return nil
+}
+
+func (f *Filler) roomOf(lane int) protocol.Amount {
+	return min(protocol.Amount(f.dest.status.Allowance.DailyRoom[lane]), f.dest.mintRoom)
+}
+
+// waitingWith is a lane's deposits that wait, and those of the others that may be minted first, since all share the cap and the token's room.
+func (f *Filler) waitingWith(lane int) (waiting protocol.Amount) {
+	deposits := bridge.DirectionStatus{Source: f.home.status, Destination: f.dest.status}
+	for other := range protocol.Lanes {
+		if other == lane {
+			waiting += deposits.InFlight(lane)
+		} else {
+			waiting += min(deposits.InFlight(other), f.roomOf(other))
+		}
+	}
+	return waiting
 }
 
 func (f *Filler) needsAllowance() bool { return f.Route.Brindle.MintsIssuersToken(protocol.Brindle) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/services/filler"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -101,5 +102,27 @@ func TestItStopsWhileTheFinalityTagStandsStill(t *testing.T) {
 	w.home.chain.Finalized = w.home.chain.Tip().Number
 	if w.pass(w.blockTicks); h.process.Report().Stop != nil {
 		t.Errorf("once the tag has moved, it reports %+v", h.process.Report())
+	}
+}
+
+func TestItFillsNothingThatAnotherLaneLeavesNoRoomFor(t *testing.T) {
+	w, h := stage(t, func(c *filler.RouteConfig) { c.Confirmations = []filler.Tier{{UpTo: 5_000 * dollar, Blocks: 1}} })
+	limits := w.dest.status().Allowance.Limits
+	limits.Daily, limits.Burst = uint64(1_000_000*dollar), uint64(1_000_000*dollar)
+	w.bridge.Must(w.bridge.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(limits)))
+	plain := w.usualOrder(senders[1], slices.Repeat([]protocol.Amount{1_000 * dollar}, 999)...)
+	plain.offer = protocol.Offer{}
+	w.send(plain)
+	if w.isFilled(w.usualOrder(senders[1], 4_000*dollar)) {
+		t.Error("it filled a deposit that the smaller ones leave no room for")
+	}
+	expectStop(t, h, "daily cap")
+}
+
+func TestItFillsNothingThatASpentCapCanOutlast(t *testing.T) {
+	w, _ := stage(t, usual)
+	short := w.usualOrder(senders[0], dollar)
+	if short.lifetime = 25 * time.Hour; w.isFilled(short) || !w.isFilled(w.usualOrder(senders[0], dollar)) {
+		t.Error("it must leave a deposit of 25 hours, and fill the clients' own")
 	}
 }
