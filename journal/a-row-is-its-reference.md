@@ -30,6 +30,18 @@ Five days lets weekly wages pass when a holiday moves them. No users' files were
 ## Cost
 
 No gas. A run with unpaid rows reads up to 100,000 transfers of each ledger, and as many of its payer's. A bridge that is busy passes that bound soon, and every file there needs a `payer`.
+
+These are wall times on the lab's ledgers with 1 s blocks, on five cores of a busy machine, with the releases in turn.
+
+| Run | 0.4.0 | With the search |
+| --- | --- | --- |
+| `--dry-run` of one row, on a new bridge | 0.12, 0.13 and 0.27 s | 0.20, 0.20 and 0.23 s |
+| The same after 10,000 transfers | 0.36, 0.41 and 0.44 s | 0.48, 0.49 and 0.56 s |
+| The same after 120,000 | 1.8, 1.8 and 1.9 s | 2.9, 3.0 and 3.1 s, and it asks for a `payer` |
+| Paying 15,000 rows | 38.7 and 41.6 s | 38.8 and 43.4 s |
+
+A file of 10,000 rows without a `payer`, which 0.4.0 had begun when it was killed, was finished with each row paid once.
+
 What stays open is [known-101b](bugs/known-101b.md) and [open-8d](bugs/open-8d.md).
 
 ## Checks that changed

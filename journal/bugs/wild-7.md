@@ -13,4 +13,6 @@ A required column may differ only by what cannot be seen, since `amount €` mus
 The same mistake hid four more things. A second column `route` was passed over, and so were a payer or a direction with an invisible character, a payer that lacks a digit,
 and a direction such as `burns`. The first two now count, and the others are refused.
 
+The script now ends in a refusal, since its reference lacks the route's name. A copy with that name pays 250 on Cedar.
+
 **Cost.** A column such as `Route #` that means something else must be renamed, as `Route` had to be.
