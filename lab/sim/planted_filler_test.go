@@ -15,6 +15,6 @@ var fillerBugs = []plantedBug{
 
 // stagedFillerBugs need a state that few of those seeds reach.
 var stagedFillerBugs = []plantedBug{
-	{"a filler that restarts without using up its nonces", filler + "account.go", "= included, included+window, included+window", "= included, included+1, included+1", "over its limit"},
+	{"a filler that restarts without using up its nonces", filler + "account.go", "= included+window, included+window", "= included+1, included+1", "over its limit"},
 	{"a filler that gives a lot's present number", filler + "fill.go", "First: first,", "First: max(first, l.First),", "credited twice"},
 }
