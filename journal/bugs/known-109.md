@@ -1,4 +1,4 @@
-Status: limit
+Status: not fixed
 Test: go test -C lab ./sim -count 1 -run '^Test(AReorgThatComesWithTheNextBlockCostsOnlyThatBlock|TheBlockAfterAReorgOfAshgroveMakesItGood)$'
 
 # P5 is missed in some cases with three honest signers up
