@@ -5,6 +5,7 @@ import {IControls} from "../src/interfaces/IControls.sol";
 import {IDelivery} from "../src/interfaces/IDelivery.sol";
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
+import {IMinter} from "../src/interfaces/IMinter.sol";
 import {
     BURN,
     DEPOSIT,
@@ -124,6 +125,8 @@ abstract contract DeliverTest is OneEnd {
         (bool ok, bytes memory reason) = address(end).call(callOf(end, delivery));
         vm.assertFalse(ok);
         bytes4 cause = bytes4(reason);
+        // A deposit that has become a fast one is refused sooner, for want of its lot.
+        if (cause == IMinter.LotNotGiven.selector && uint8(entries[index % entries.length]) == FAST_DEPOSIT) return;
         vm.assertTrue(cause == IDelivery.HashMismatch.selector || cause == IDelivery.EntryDoesNotFitLane.selector);
     }
 
