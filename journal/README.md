@@ -45,7 +45,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [new-ends-second-review](new-ends-second-review.md) | The second review found a hostile route that could take another's dollars, and a stranger who could expire a busy sender's orders. Both were fixed. |
 | [ends-in-service](ends-in-service.md) | Programs read lots and parcels through one decoder, and routes are deployed, connected and paused by commands. |
 | [new-ends-third-review](new-ends-third-review.md), [new-ends-fourth-review](new-ends-fourth-review.md) | Two reviews of the last changes for gas, and of the fee's mark. One found that a reorg could repeat a mark. |
-| [next-ends](next-ends.md) | The fixes that need new contracts are built, and wait for the programs. A record for each filled payment costs 44,521 gas against 13,668, and the target still fits. |
+| [next-ends](next-ends.md) | The fixes that need new contracts are built, and wait for the programs. A record for each filled payment costs 44,532 gas against 13,668, and the target still fits. |
 
 ## The coordinator
 

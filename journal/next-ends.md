@@ -7,7 +7,7 @@
 
 | Bug | Change | Contracts |
 | --- | --- | --- |
-| [known-104](bugs/known-104.md), dash-1 | 1. A filled deposit is refunded to its filler | `Mints` |
+| [known-104](bugs/known-104.md), which [dash-1](bugs/dash-1.md) leaves | 1. A filled deposit is refunded to its filler | `Mints` |
 | [refill-speed-3](bugs/refill-speed-3.md), [refill-speed-4](bugs/refill-speed-4.md), [known-110](bugs/known-110.md) | 2. A fill belongs to its payment | `Filling`, `Mints`, `DepositBatches`, `DepositOrders` |
 | [known-101b](bugs/known-101b.md), which is what known-101 and purse-20 leave | 3. A row is a text and a recipient | a new `Rows` |
 | [known-117](bugs/known-117.md), [keel-1b](bugs/keel-1b.md), [keel-1c](bugs/keel-1c.md), [loose-8](bugs/loose-8.md) | 4. The Forwarder has limits | a new `Forwarder` |
@@ -34,7 +34,7 @@ A payment's ID is a hash of its sender, reference, recipient and amount. The fil
 | --- | --: | --: | --- | --- |
 | 0.4.0: a record for each lot | 10,874 | 21,244 | no | no |
 | [Lots, and a log for each payment](lots-and-logs.patch) | 13,668 | 24,038 | no | by searching logs |
-| **A record for each payment** (chosen) | 44,521 | 147,364 | yes | in one call |
+| **A record for each payment** (chosen) | 44,532 | 147,374 | yes | in one call |
 
 It was to be chosen unless the target's load, with a quarter of deposits fast, no longer fitted the blocks. These figures are worked out from the receipts above. No network has run it.
 
@@ -46,7 +46,7 @@ It was to be chosen unless the target's load, with a quarter of deposits fast, n
 | All 1,500 on one ledger under Osaka | 60 | 35.2 | 36.2 | 47.8 |
 | All 1,500 on one ledger under Amsterdam | 60 | 60.4 | 61.5 | 107.7 |
 
-The last row is not the target, and fits under no design. The new slot is paid in the fill, so the Minter's one delivery a block grows little: a repayment costs 7,816, where a mint costs 8,389.
+The last row is not the target, and fits under no design. The new slot is paid in the fill, so the Minter's one delivery a block grows little: a repayment costs 7,821, where a mint costs 8,389.
 
 **How the Minter learns a reference.** An entry has no room for one. A lot's ID is now the hash of its first reference and its offer, and a delivery's table gives those two words as a second row.
 Entries, `Offered` and `deliverLots` keep their forms. The first byte of a lot's terms tells a new lot from one of 0.4.0, whose open fills are still repaid.
@@ -61,7 +61,10 @@ Entries, `Offered` and `deliverLots` keep their forms. The first byte of a lot's
 | `fill` is now `fillPayments` | A filler of 0.4.0 would otherwise pay lots that never repay it |
 | A filler may leave out any payment | That no longer keeps another filler out, so the check for refusals is gone |
 
-**Cost.** A fill costs its filler four times the gas under Osaka, and seven and a half times under Amsterdam. The costliest checkpoint, with an issuer's token under Osaka, needs 15,608,125 gas in place of 14,498,278.
+**A wrong guess.** Payments and 0.4.0's lots first shared the keys of `Fills`. Three keys could then forge an old lot whose ID was a payment's, and clear that fill with entries of one unit.
+A payment's ID now begins with ten zero bytes, and such a lot takes nothing.
+
+**Cost.** A fill costs its filler four times the gas under Osaka, and seven and a half times under Amsterdam. The costliest checkpoint, with an issuer's token under Osaka, needs 15,609,661 gas in place of 14,498,278.
 
 **What it does not cover.** A payment that is sent again as a plain deposit, with a lower fee, or under another reference is not matched with its fill. The gateway draws new references when it regroups, so it must keep a fast payment's.
 

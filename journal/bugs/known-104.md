@@ -3,7 +3,7 @@ Test: go test ./internal/chain/bridge -count 1 -run '^TestAFilledDepositIsNotRef
 
 # A filled deposit that expires is refunded to its sender
 
-**Found by** the review of 0.4.0. An independent tester then showed that a sender can bring it about (dash-1).
+**Found by** the review of 0.4.0. An independent tester then showed that a sender can bring it about. The filler now refuses [that case](dash-1.md).
 
 **How it shows.** A filler pays the recipient. The deposit then waits past its deadline behind a pause, a stall or a spent daily cap, or the Minter refuses the filler.
 The sender gets the whole amount back, the recipient keeps the fill, and the filler loses it, up to its `max_at_risk`.
