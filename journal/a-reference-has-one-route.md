@@ -7,7 +7,7 @@ other routes ([booth-2](bugs/booth-2.md), [two-routes-2b](bugs/two-routes-2b.md)
 **Decision.** A text says whose it is, as `cedar:invoice-7`, and a series as `cedar.payroll`. One that names no route is the first's. The default series and the window cannot carry a name, so their route must be given.
 The rule is `transfer.CheckRoute` and the SDK's `routeProblem`, which share `transfer/testdata/routes.json`. A refusal names the owner and the look-up. It proposes no reference, since its reader may be retrying.
 
-Gone are the table of texts that concurrent calls held, the empty transaction that waited out an earlier run, the rows and the background question on other routes, the gateway's holds on other routes, and `--this-route-only`.
+Gone are the table of texts that concurrent calls held, the empty transaction that waited out an earlier run, the background question on other routes, the gateway's holds on other routes, and `--this-route-only`.
 
 ## The form
 
@@ -31,7 +31,7 @@ It paid plain texts on further routes, and some are in a mempool or a queue at t
 | A gateway's queued payment or order | It is sent as it was accepted. The rule is applied at the door, and only to new keys |
 | A new key with `cedar:X`, while `X` is open or paid there | `reference_in_use`, from the database |
 | A payroll that the results or the ledger show as begun on that route | It finishes under its plain references. A gateway takes no new request for one, so the run adds the name for those rows alone, after the gateway has said that it has none under the old key |
-| A plain text that is retried on the first route | It is looked for on the others. For a deposit that is the home ledger, so it is sure, and asks no destination. For a burn it is 2 s at most, and [silence lets it pass](bugs/two-routes-1c.md) |
+| A plain text that is retried on the first route, or its row by any account | It is looked for on the others. For a deposit that is the home ledger, so it is sure, and asks no destination. For a burn it is 2 s at most, and [silence lets it pass](bugs/two-routes-1c.md) |
 | A single payment that is not paid yet | It is refused. The changelog says to cancel the old reference first, which any route still does |
 
 These were played once with the real 0.4.0: it left paid texts, a queued payment, a payroll in a gateway's queue and one in a halted ledger's mempool, and this release ended them. Each of eight recipients was paid once.

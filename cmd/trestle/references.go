@@ -70,20 +70,33 @@ or is a row of a payroll that another account pays.`,
 			return err
 		}
 		w.say("cancelling for %s, and waiting until that is final on %s", key.Address(), w.file.Deployment.Name(direction.Source()))
-		var found client.Uses
-		for part := range slices.Chunk(references, client.MaxCancel) {
-			more, err := w.Cancel(ctx, key, direction, part...)
-			if err != nil && len(found.Uses) > 0 { // It must not pass for a refusal, which sends nothing.
-				return fmt.Errorf("the first %d references are used up, and for the next: %s", len(found.Uses), err.Error())
-			} else if err != nil {
-				return err
-			}
-			found = client.Uses{Uses: append(found.Uses, more.Uses...), AsOf: more.AsOf}
+		found, err := cancelInParts(references, func(part []client.Reference) (client.Uses, error) { return w.Cancel(ctx, key, direction, part...) })
+		if err != nil {
+			return err
 		}
 		return w.concludeCancel(payroll.PayerOn(w.Route(), key.Address(), direction), found, listed.files)
 	})
 	listed.register(command)
 	return withReplacePending(command)
+}
+
+// cancelInParts cancels any number of references. Another route's are used up too, so their error waits until all are.
+func cancelInParts(references []client.Reference, cancel func([]client.Reference) (client.Uses, error)) (found client.Uses, misplaced error) {
+	done := 0
+	for part := range slices.Chunk(references, client.MaxCancel) {
+		switch more, err := cancel(part); {
+		case err == nil:
+			found = client.Uses{Uses: append(found.Uses, more.Uses...), AsOf: more.AsOf}
+		case errors.Is(err, client.ErrOtherRoute):
+			misplaced = cmp.Or(misplaced, err)
+		case done > 0: // It must not pass for a refusal, which sends nothing.
+			return found, fmt.Errorf("the first %d references are used up, and for the next: %s", done, err.Error())
+		default:
+			return found, err
+		}
+		done += len(part)
+	}
+	return found, misplaced
 }
 
 // concludeCancel reports a cancellation. It binds one account in one direction, so a payroll's row that has another payer is not stopped.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -64,6 +65,17 @@ func TestCancelFailsForARowThatAnotherPayerHas(t *testing.T) {
 		if err := w.concludeCancel(other, found, nil); exitCode(err) != 3 || !strings.Contains(err.Error(), treasury.String()) {
 			t.Errorf("a cancellation by %s gives %v", other, err)
 		}
+	}
+}
+
+func TestALongListOfAnotherRoutesReferencesIsCancelledToItsEnd(t *testing.T) {
+	cancelled := 0
+	_, err := cancelInParts(make([]client.Reference, 2*client.MaxCancel+10), func(part []client.Reference) (client.Uses, error) {
+		cancelled += len(part)
+		return client.Uses{}, client.ErrOtherRoute
+	})
+	if cancelled != 2*client.MaxCancel+10 || !errors.Is(err, client.ErrOtherRoute) {
+		t.Errorf("%d were cancelled, with the error %v", cancelled, err)
 	}
 }
 

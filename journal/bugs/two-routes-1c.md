@@ -9,7 +9,7 @@ This is what [a-reference-has-one-route](../a-reference-has-one-route.md) leaves
 - The retry names the first route, or none.
 - The client lists no node of the other destination, or that does not answer within 2 s. A gateway never asks it, so there it takes a new idempotency key, after the first payout has been pruned.
 
-Deposits are not affected, since their references are all on the home ledger. A payroll's row that *another* account paid on a further route under 0.4.0 is not looked for on the first, in either direction.
+Deposits under a text are not affected, since their references are all on the home ledger. Numbers are never looked for on another route, as in 0.4.0.
 
 **What was tried.** 0.4.0 refused such a burn while any listed destination was silent. That was [two-routes-2b](two-routes-2b.md) and two limits, and it missed unlisted destinations too.
 The first route's contracts are the same whether or not the other destination has paid, so a client that cannot read that ledger must either wait for it or risk this.

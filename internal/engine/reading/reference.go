@@ -78,7 +78,7 @@ const (
 	Unused    State = "unused" // A transaction or a signed order that is on its way may still pay it.
 	Paid      State = "paid"
 	Cancelled State = "cancelled"
-	Filled    State = "filled" // Its source has not paid it, but a filler has, as when a reorg drops a fast deposit. Compare the Payment with the order.
+	Filled    State = "filled"  // Its source has not paid it, but a filler has, as when a reorg drops a fast deposit. Compare the Payment with the order.
 	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
 )
 

@@ -24,7 +24,7 @@ const untiedPatience = 2 * time.Second
 type Accounts map[string]common.Address
 
 // AddUntied puts, in the place of each of one sender's texts that is not paid at a view of its source, what release 0.4.0 paid under it on
-// another route. What the sender's other accounts have paid there counts too. It passes over a destination that is unlisted or silent.
+// another route. What the sender's other accounts have paid there counts too.
 func (c *Reader) AddUntied(ctx context.Context, source *View, claims []Claim, accounts Accounts) error {
 	places := map[common.Hash][]int{}
 	var texts []Claim
@@ -33,41 +33,45 @@ func (c *Reader) AddUntied(ctx context.Context, source *View, claims []Claim, ac
 			texts, places[one.Hash] = append(texts, Claim{OwnRef: one.OwnRef, Use: Use{Reference: one.Reference}}), append(places[one.Hash], i)
 		}
 	}
-	others := slices.DeleteFunc(c.Network.Names(), func(name string) bool { return name == c.Route.Name })
-	if len(texts) == 0 || len(others) == 0 {
+	if len(texts) == 0 {
 		return nil
 	}
-	found, err := ethrpc.Each(ctx, source.RPC, len(others), func(ctx context.Context, i int) ([]Claim, error) {
-		if source.Side == protocol.Brindle {
-			return c.burnedOn(ctx, others[i], texts, accounts), nil
-		}
-		paid, err := source.Of(c.Home(others[i])).paidByAny(ctx, texts, accounts)
-		if err != nil && !HasReason(err, ethrpc.Moved) {
-			err = fmt.Errorf("%w whether the route %s has paid the reference: %s", ErrCannotTell, others[i], err.Error())
-		}
-		return paid, err
-	})
-	for _, paid := range slices.Concat(found...) {
-		for _, i := range places[paid.Hash] {
-			claims[i] = paid
+	found, err := AskOtherRoutes(ctx, c, source, func(ctx context.Context, v *View) ([]Claim, error) { return v.paidByAny(ctx, texts, accounts) })
+	for _, route := range c.Network.Names() {
+		for _, paid := range found[route] {
+			for _, i := range places[paid.Hash] {
+				claims[i] = paid
+			}
 		}
 	}
 	return err
 }
 
-func (c *Reader) burnedOn(ctx context.Context, route string, texts []Claim, accounts Accounts) []Claim {
-	other, err := c.On(route)
-	if err != nil {
-		return nil
+// AskOtherRoutes returns, by name, what each other route says on its source for the direction that leaves a view's ledger.
+// It passes over a destination that is unlisted or silent.
+func AskOtherRoutes[T any](ctx context.Context, c *Reader, source *View, ask func(context.Context, *View) (T, error)) (map[string]T, error) {
+	others := slices.DeleteFunc(c.Network.Names(), func(name string) bool { return name == c.Route.Name })
+	found, err := ethrpc.Each(ctx, source.RPC, len(others), func(ctx context.Context, i int) (answer T, err error) {
+		if source.Side == protocol.Ashgrove {
+			if answer, err = ask(ctx, source.Of(c.Home(others[i]))); err != nil && !HasReason(err, ethrpc.Moved) {
+				err = fmt.Errorf("%w whether the route %s has paid the reference: %s", ErrCannotTell, others[i], err.Error())
+			}
+			return answer, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, untiedPatience)
+		defer cancel()
+		if other, err := c.On(others[i]); err == nil {
+			if v, err := other.Ledgers[protocol.Brindle].LookCurrent(ctx); err == nil {
+				answer, _ = ask(ctx, v)
+			}
+		}
+		return answer, nil
+	})
+	answers := map[string]T{}
+	for i, answer := range found {
+		answers[others[i]] = answer
 	}
-	ctx, cancel := context.WithTimeout(ctx, untiedPatience)
-	defer cancel()
-	v, err := other.Ledgers[protocol.Brindle].LookCurrent(ctx)
-	if err != nil {
-		return nil
-	}
-	paid, _ := v.paidByAny(ctx, texts, accounts)
-	return paid
+	return answers, err
 }
 
 // paidByAny is paidAmong for the texts' owner, and for its account on the view's route.

@@ -42,6 +42,8 @@ type docket struct {
 	// claims has what the source shows of each order's reference, and doubts why it does not show some. A zero claim is not judged.
 	claims []reading.Claim
 	doubts map[int]error
+	// paidUntied has the refusals of the rows that another route has paid.
+	paidUntied map[int]error
 	// isWhole means that all of the orders are sent or none is. Otherwise each in turn takes what those before it have left.
 	isWhole bool
 	options CheckOptions
@@ -56,6 +58,7 @@ func (c *Client) judge(ctx context.Context, source, destination *reading.View, d
 	var found *conditions
 	var fills fillSearch
 	var payers []RowPayer
+	var paidUntied map[int]error
 	anywhere := slices.Clone(d.claims)
 	err := source.RPC.Parallel(ctx, func(ctx context.Context) error {
 		state, err := source.State(ctx)
@@ -69,7 +72,12 @@ func (c *Client) judge(ctx context.Context, source, destination *reading.View, d
 		return err
 	}, func(ctx context.Context) error {
 		if !c.skips.has(SkipUntied) {
-			doubt := c.AddUntied(ctx, source, anywhere, d.options.Accounts)
+			doubt := source.RPC.Parallel(ctx, func(ctx context.Context) error {
+				return c.AddUntied(ctx, source, anywhere, d.options.Accounts)
+			}, func(ctx context.Context) (err error) {
+				paidUntied, err = c.rowsPaidUntied(ctx, source, d.orders)
+				return err
+			})
 			for i := range d.unpaidTexts() {
 				d.doubts[i] = doubt
 			}
@@ -79,7 +87,7 @@ func (c *Client) judge(ctx context.Context, source, destination *reading.View, d
 	if err != nil {
 		return nil, nil, err
 	}
-	if d.claims, found.rowPayers = anywhere, payers; found.isGateway {
+	if d.claims, d.paidUntied, found.rowPayers = anywhere, paidUntied, payers; found.isGateway {
 		d.addInstant(ctx, found.Destination)
 	}
 	verdicts, err := found.verdicts(c, d)
@@ -241,6 +249,8 @@ func (h *hearing) checkReference(i int) Verdict {
 		return usedVerdict(claim.Use)
 	case h.rowPayers != nil && h.rowPayers[i] != RowPayer{}:
 		return Verdict{Obstacle: RowPaid, Err: &RowPaidError{h.rowPayers[i]}, Payer: h.rowPayers[i]}
+	case h.paidUntied[i] != nil:
+		return verdictOf(OtherRoute, h.paidUntied[i])
 	}
 	if reference := ReferenceOf(order); reference != (reading.Reference{}) && !h.judge.skips.has(SkipRoute) {
 		if err := h.judge.CheckRoute(reference); err != nil {

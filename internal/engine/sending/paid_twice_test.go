@@ -98,6 +98,28 @@ func TestAPaymentOfADroppedBatchIsNotPaidAgainAtTheStandardSpeed(t *testing.T) {
 	})
 }
 
+func TestADroppedBatchIsFoundAfterItsFirstTextHasPaidSomebodyElse(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		rent := fast(Deposit(bob, 100*dollar, "rent"))
+		r.fillBatch(alice.Address(), fast(Deposit(collector, dollar, "tip")), rent)
+		must.Get(r.send(Deposit(sponsor.Address(), dollar, "tip")))
+		_, _ = r.send(rent)
+		knownbug.Expect(r.T, "refill-speed-3", "paid twice", r.overpaid(bob, rent.Amount))
+	})
+}
+
+func TestAChainFindsTheFillOfAnotherKeysDroppedRow(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		wage := row(Deposit(bob, 900*dollar, "wage"))
+		r.fillBatch(sponsor.Address(), fast(wage))
+		var found error
+		if checked := must.Get(r.NewChain(alice, protocol.Ashgrove, reading.LinkHash{}).Check(r.ctx, []Order{wage}, CheckOptions{})); checked.Verdicts[0].Err == nil {
+			found = errors.New("it may be paid twice")
+		}
+		knownbug.Expect(r.T, "refill-speed-3", "paid twice", found)
+	})
+}
+
 func TestADepositIsNotSentOnAStaleNodesWordThatNobodyFilledIt(t *testing.T) {
 	goRoutes(t, func(r *routes) {
 		r.Ledgers[protocol.Brindle].MaxHeadAge = -enginetest.AnyAge

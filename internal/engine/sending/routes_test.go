@@ -156,6 +156,20 @@ func TestARowThatAnEarlierReleasePaidIsNotPaidAgainWithItsRoutesName(t *testing.
 	})
 }
 
+func TestARowThatAnotherPayerHasPaidOnAnotherRouteIsRefused(t *testing.T) {
+	goRoutes(t, func(r *routes) {
+		for _, order := range bothWays("wage") {
+			order = row(order)
+			must.Get(r.earlierOn("cedar").Send(r.ctx, alice, order))
+			if verdict := must.Get(r.Review(r.ctx, sponsor.Address(), []Order{order})).Verdicts[0]; !strings.Contains(fmt.Sprint(verdict.Err), "this row on the route cedar") {
+				r.Errorf("a review gave %+v", verdict)
+			}
+			_, err := r.Send(r.ctx, sponsor, order)
+			r.expectRefusal(err, "this row on the route cedar")
+		}
+	})
+}
+
 func TestAChainPaysAPlainTextThatWasAcceptedForAFurtherRoute(t *testing.T) {
 	goRoutes(t, func(r *routes) {
 		cedar := must.Get(r.On("cedar"))

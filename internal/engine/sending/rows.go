@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/engine/reading"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // MaxRows is the most rows of a payroll in one batch.
@@ -67,6 +68,26 @@ func rowPayers(ctx context.Context, at *reading.View, orders []Order, texts []re
 		payers[i] = cmp.Or(payers[i], payers[len(orders)+n])
 	}
 	return payers[:len(orders)], nil
+}
+
+// rowsPaidUntied returns the refusal of each row that any account paid on another route with release 0.4.0, by its index.
+func (c *Client) rowsPaidUntied(ctx context.Context, source *reading.View, orders []Order) (map[int]error, error) {
+	isUntied := func(o Order) bool { return o.IsRow && !transfer.IsTied(c.Network, o.Reference) }
+	if !slices.ContainsFunc(orders, isUntied) {
+		return nil, nil
+	}
+	found, err := reading.AskOtherRoutes(ctx, c.Reader, source, func(ctx context.Context, v *reading.View) ([]RowPayer, error) {
+		return readRows(ctx, v, v.Rows, orders, func(i int) common.Hash { return orders[i].Ref() })
+	})
+	refusals := map[int]error{}
+	for route, payers := range found {
+		for i, payer := range payers {
+			if payer != (RowPayer{}) && isUntied(orders[i]) {
+				refusals[i] = fmt.Errorf("%s has paid this row on the route %s, in block %d", payer.Account, route, payer.Block)
+			}
+		}
+	}
+	return refusals, err
 }
 
 // readRows is rowPayers for a record of rows, which is zero if there is none.
