@@ -20,7 +20,7 @@ replaced its transaction all the same, for an eighth more each time ([dash-4](bu
 | --- | --- |
 | Clamp every offer whenever the head has room | Not built. A replacement must outbid the last offer, so a batch from a crowded block could never be replaced. Blocks that are full every other time would also lose their premium in between |
 | Have each caller stop replacing | Not built. Two of three callers had missed it |
-| **Bound the median that is matched, and let a transaction that was left out give way only to one with a quarter less gas** | Chosen. A coordinator can still shrink its batch, in a bounded number of steps. A higher base fee, a fork or a node's refusal of the old transaction frees the nonce |
+| **Bound the median that is matched, and let a transaction that was left out give way only to one with a quarter less gas, or each time that its wait has doubled** | Chosen. A coordinator can still shrink its batch, in a bounded number of steps. A higher base fee, a fork or a node's refusal of the old transaction frees the nonce |
 
 **The fall.** Halving the premium at every success would lose a block in every two or three to a producer whose least tip is hidden. Eight falls of a sixteenth undo more than one bump, so such a producer shows itself before the halving starts.
 A premium of 437 times now ends after 17 successes, where it took 95.

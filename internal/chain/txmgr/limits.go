@@ -16,6 +16,8 @@ const (
 	LoneShare = 16
 	// overbidFactor is how many times the going tip a transaction must offer, for its price not to be why it is left out.
 	overbidFactor = 16
+	// leastKeep is the seconds for which a transaction that is left out is first kept.
+	leastKeep = 8
 )
 
 // ErrLeftOut is why a transaction waits with a fee that is not raised any more.
@@ -58,20 +60,34 @@ func (s *Sender) worthMatching(paid *big.Int) *big.Int {
 }
 
 // StopOverbidding follows a head that left out the pending transaction with that nonce. It reports whether its price was not the
-// cause, and then takes later transactions back to the market rate. That one then gives way only to a much smaller one.
+// cause, and then takes later transactions back to the market rate. That one is then kept for as long again as its nonce has been left out.
 func (s *Sender) StopOverbidding(nonce uint64) bool {
 	is := s.offers[nonce] != nil && isOverbid(s.offers[nonce], s.suggested, s.head)
-	if is {
-		s.premium, s.leftOut = par, s.offers[nonce]
+	if !is {
+		return false
 	}
-	return is
+	s.premium = par
+	if old := s.leftOut; old.tx != s.offers[nonce] {
+		if old.tx == nil || old.tx.Nonce() != nonce || old.since > s.head.Time {
+			old.since = s.head.Time
+		}
+		s.leftOut = leftOut{s.offers[nonce], old.since, s.head.Time + max(leastKeep, s.head.Time-old.since)}
+	}
+	return true
+}
+
+// leftOut is an offer that blocks with room have left out at many times the going tip. The times are those of blocks.
+type leftOut struct {
+	tx               *types.Transaction
+	since, keptUntil uint64
 }
 
 // keepLeftOut reports whether the transaction that StopOverbidding has found keeps its nonce, and then sends it again. Each replacement must
-// offer an eighth more, so a caller that plans anew at every block would otherwise outbid itself without end.
+// offer an eighth more, so a caller that plans anew at every block would otherwise outbid itself without end. But a node that has lost
+// the transaction on its way calls it known, and passes on only a replacement. So it gives way ever more rarely, or to a much smaller one.
 func (s *Sender) keepLeftOut(ctx context.Context, nonce, gas uint64) bool {
 	old := s.offers[nonce]
-	if old == nil || old != s.leftOut || gas <= old.Gas()/4*3 || s.IsPricedOut(nonce) || !isOverbid(old, s.suggested, s.head) {
+	if old == nil || old != s.leftOut.tx || s.head.Time >= s.leftOut.keptUntil || gas <= old.Gas()/4*3 || s.IsPricedOut(nonce) || !isOverbid(old, s.suggested, s.head) {
 		return false
 	}
 	err := s.ledger.Send(ctx, old)

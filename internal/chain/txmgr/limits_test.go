@@ -106,11 +106,20 @@ func TestASenderThatKeepsReplacingDoesNotOutbidItself(t *testing.T) {
 		for range 60 {
 			_ = replace(100_000)
 		}
-		if err, tip := replace(100_000), highestTip(p.offers()); !errors.Is(err, txmgr.ErrLeftOut) || tip > 26*gwei {
+		if err, tip := replace(100_000), highestTip(p.offers()); !errors.Is(err, txmgr.ErrLeftOut) || tip > 42*gwei {
 			t.Errorf("it tips %d wei: %v", tip, err)
 		}
 		if price := sender.Price(0, 100_000).Int64(); price <= highestTip(p.offers())+gwei {
 			t.Errorf("it expects a replacement to cost %d wei", price)
+		}
+		replaced := 0
+		for range 1_000 {
+			if replace(100_000) == nil {
+				replaced++
+			}
+		}
+		if replaced < 3 || replaced > 5 { // A node may have lost it, so it must give way now and then.
+			t.Errorf("it was replaced %d times in 1,000 blocks", replaced)
 		}
 		must.NoError(t, replace(50_000))
 		p.locked(func() { p.leastGas = 60_000 })

@@ -68,8 +68,8 @@ type Sender struct {
 	offers map[uint64]*types.Transaction
 	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
 	floors map[uint64]*types.Transaction
-	// leftOut is the last of the offers that blocks with room have left out at many times the going tip.
-	leftOut *types.Transaction
+	// leftOut is the last such offer.
+	leftOut leftOut
 	// calls holds the fees of each nonce whose last transaction had data, and keeps them for a while after its inclusion.
 	calls map[uint64]bid
 	// stranded holds those that a node accepted behind a failure in their group, of which the caller has not been told.
