@@ -10,7 +10,7 @@ Test: go test -C lab ./sim/fillersim -run TestItStopsOnNodesThatHavePrunedTheLog
 **Cause.** No contract counts a filler's fills, so an empty page of logs was taken for none.
 
 **Fix.** Before it trusts its book, it finds the oldest block that it relies on whose Bloom filter is not empty, and asks for that block's logs. If there are none, it fills nothing, and `/readyz` names the block.
-The doctor makes the same check for the whole `loss_window`.
+A node that says the block has too many logs has kept them; a second reader found that this refusal kept a filler from starting. The doctor makes the same check for the whole `loss_window`.
 
 **Cost.** A few more requests at a start, and one for each block of a stretch in which the whole ledger has no logs. The nodes must answer one query for a single block that names no address.
 A node that omits some logs and not the oldest is a liar, and needs outvoting as before.

@@ -124,6 +124,11 @@ func IsTooLarge(err error) bool {
 	return mentions(err, "too large", "too big", "read limit exceeded", "response size")
 }
 
+// IsTooManyLogs reports that a node has more logs for a query than it will send.
+func IsTooManyLogs(err error) bool {
+	return IsTooLarge(err) || mentions(err, "returned more than", "too many logs", "too many results", "max results", "logs matched by query exceeds")
+}
+
 // ErrNoLog means that a node's logs lack something that the contracts' state shows.
 var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
 

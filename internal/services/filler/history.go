@@ -43,9 +43,9 @@ func CheckLogs(ctx context.Context, ledger ethrpc.Client, from, to uint64) (next
 			continue
 		}
 		number := new(big.Int).SetUint64(headers[i].Number) // The book asks by range too, which a node may serve from another store.
-		if logs, err := ledger.Logs(ctx, ethereum.FilterQuery{FromBlock: number, ToBlock: number}); err != nil {
+		if logs, err := ledger.Logs(ctx, ethereum.FilterQuery{FromBlock: number, ToBlock: number}); err != nil && !ethrpc.IsTooManyLogs(err) {
 			return from, fmt.Errorf("read the logs of block %d, which is within loss_window: %w", headers[i].Number, err)
-		} else if len(logs) == 0 {
+		} else if err == nil && len(logs) == 0 {
 			return from, fmt.Errorf("the nodes have pruned the logs of block %d, which is within loss_window, so it cannot tell what it has at risk", headers[i].Number)
 		}
 		return to + 1, nil
