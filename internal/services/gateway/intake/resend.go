@@ -61,12 +61,16 @@ func (s *Server) CountAgain(ctx context.Context, route *Route, orders []store.Pa
 	return route.Store.SpendAgain(ctx, submissions)
 }
 
-// keysNamed returns an account's API keys of one name, revoked ones too.
+// keysNamed returns an account's API keys of one name. Revoked ones count only if it has no other.
 func (d directory) keysNamed(account, name string) (keys []store.Key) {
 	for _, part := range []*store.Account{d.Accounts[store.NameOf(account)], d.file.accounts[store.NameOf(account)]} {
 		if part != nil {
 			keys = append(keys, part.Keys...)
 		}
 	}
-	return slices.DeleteFunc(keys, func(key store.Key) bool { return key.Name != name })
+	keys = slices.DeleteFunc(keys, func(key store.Key) bool { return key.Name != name })
+	if live := slices.DeleteFunc(slices.Clone(keys), func(key store.Key) bool { return !key.Revoked.IsZero() }); len(live) > 0 {
+		return live
+	}
+	return keys
 }

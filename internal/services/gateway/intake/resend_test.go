@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -24,5 +25,15 @@ func TestEachTransactionOfAnOrderCountsAtTheLedgersPrices(t *testing.T) {
 			}
 		}
 		f.wantRefusal("another order", f.send("limited", create, "second", textOf(signedBurn(2))), payments.LimitExceeded, "")
+	}
+}
+
+func TestAReplacedKeysLimitEndsWithIt(t *testing.T) {
+	old, next := store.Key{Key: payments.Key{Revoked: time.Now()}}, store.Key{}
+	for want, keys := range map[time.Time][]store.Key{{}: {old, next}, old.Revoked: {old}} {
+		all := directory{Directory: &store.Directory{Accounts: map[string]*store.Account{"partner": {Keys: keys}}}, file: &declared{}}
+		if got := all.keysNamed("partner", ""); len(got) != 1 || got[0].Revoked != want {
+			t.Errorf("of %d keys, these count: %+v", len(keys), got)
+		}
 	}
 }
