@@ -20,6 +20,7 @@ It compares only rows that the lock guards, and arrivals, which are only ever ad
 ## What starts it again
 
 `CheckWhole` makes every comparison for all rows, a bounded step on each snapshot. It walks the keys in the order of the index of records, which is also that of their tables' indexes.
+On PostgreSQL it also scans each index, since a second reader had a database with a damaged index page put back into service. That reads every leaf, but not every inner page.
 
 | Option | Result |
 | --- | --- |

@@ -1,12 +1,15 @@
 # Reported faults that have no test yet
 
-These come from the review of 0.4.0 and its testers. None has been fixed, and none has a test that shows it, so none has an entry in `bugs/`.
+These come from the review of 0.4.0, its testers, and second readers of the fixes since. None has been fixed, and none has a test that shows it, so none has an entry in `bugs/`.
 Those marked "seen" showed on the real programs. The others rest on reading, and must be reproduced first. The worst come first.
 
 ## Money
 
 | Name | What goes wrong | What it takes |
 | --- | --- | --- |
+| second-1 | `trestle pay --gateway` writes `cancelled` for a row that a filler has paid and that the gateway shows as `succeeded`, and the manual then advises a new reference. `outcomeOf` asks for no fills. Seen | A reorg drops a filled batch, and the row's text is then cancelled |
+| second-2 | A number in a plain series that 0.4.0 paid on a further route is paid again by a retry that names no route. So is a text that 0.4.0 paid on another route than it begins with. Seen. By reading, a gateway does the same with a text that it took before it knew that route | An upgrade or a new route, and a retry on the wrong one |
+| | A gateway pays a fast order again whose fill reaches a block over 15 s after the drop is final, or if its database loses a filled, dropped batch ([the design](fills-of-dropped-deposits.md)) | A reorg, and a second fault |
 | known-119 | A dropped transaction pays again after a repair, because `resume` checks neither a repair that 0.3.0 executed nor fees that changed around the reorg | Older contracts, and too deep a reorg |
 | known-120 | A new key that shares 32 bits and a body with an old one is called paid, and a resent request that had failed is paid | A gateway with a past under 0.2.0, and a recovery or a deep reorg |
 | loose-9 | A dropped transaction pays again if the bridge moves to the same successor, which has no fee mark | A reorg of a handover |
@@ -21,6 +24,9 @@ Those marked "seen" showed on the real programs. The others rest on reading, and
 | Name | What goes wrong | What it takes |
 | --- | --- | --- |
 | [known-109](bugs/known-109.md) | Mints to new holders miss P5 when both coordinators are far from their nodes. Seen | Plain use |
+| second-3 | A coordinator stops releasing if its node loses transactions for 70 s and then calls them known, since its smallest batch is never replaced. 0.4.0 does too. Seen. By reading, so do the gateway and the client | An ordinary fault |
+| second-4 | A gateway shows a filled payment as `sent` until its mint, if a backend that lags gave one empty range of logs. 0.4.0 showed the fill. Seen | A balanced URL |
+| second-5 | One account's slow webhook, or its `Retry-After`, holds up the pruning of all accounts' events | Plain use |
 | full-2 | A page of `GET /v1/payments` timed out after a run at full size. Seen once | Millions of payments, and a backlog |
 | known-125 | One node can make a service hold hundreds of megabytes | A hostile node |
 | known-127 | A look-up got 503 for `node_rate` with no fault under way. Seen, and not traced | Plain use |

@@ -12,7 +12,10 @@ Test: go test ./internal/services/gateway/store -run 'TestAPromotedStandbyThatWa
 **Fix.** Every commit reads them, in the same round trip, and fails if there is no synchronous standby, or `fsync`, `full_page_writes` or checksums are off.
 `one_disk = true` in the gateway's file accepts that, as `data_dir` does. The deleted test is back with the same steps. It passes if the loss is noticed, as in 0.3.0, or the payment was not acknowledged, as now.
 
+A second reader found that PostgreSQL begins to wait for a newly named standby only when its checkpointer has read the setting. So a commit also fails if no named standby is connected after it.
+With one connected and the checkpointer still held up, a commit can be acknowledged before the standby has it.
+
 **Not chosen.** A check at the start misses a standby that is given up later. An alarm at each new timeline was 0.3.0's way, and [took a restart for a loss](field-3.md).
 
-**Cost.** A gateway on one PostgreSQL server must say so before it is upgraded. After a promotion by hand, it waits for a new standby or for that setting.
+**Cost.** A gateway on one PostgreSQL server must say so before it is upgraded. Until then, a new replica migrates nothing. After a promotion by hand, it waits for a new standby or for that setting.
 Fault scripts that point a replica at a lone server of their own need that one line in their copy. With `one_disk`, [the limit of one disk](ops-4b.md) stays.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway ./internal/services/gateway/dispatch ./internal/plumbing/daemon -run 'TestAGatewayThatCannotSendIsNotReady|TestASponsorWithoutGasMovesNoLease|TestARoutesTroubleTakesNoReplicaOutOfService|TestAPaymentThatStandsStillHasAReason'
+Test: go test ./internal/services/gateway ./internal/services/gateway/dispatch ./internal/plumbing/daemon -run 'TestARouteThatCannotSendIsNotReady|TestASponsorWithoutGasMovesNoLease|TestARoutesTroubleTakesNoReplicaOutOfService|TestAPaymentThatStandsStillHasAReason'
 
 # A queue that stood still either took every replica out of service, or did not show
 

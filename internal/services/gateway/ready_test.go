@@ -21,7 +21,7 @@ func TestAGatewayWithoutALeaderIsNotReady(t *testing.T) {
 	must.NoError(t, p.check(&store.Backlog{Leader: "one"}, now.Add(time.Minute+time.Second)))
 }
 
-func TestAGatewayThatCannotSendIsNotReady(t *testing.T) {
+func TestARouteThatCannotSendIsNotReady(t *testing.T) {
 	now := time.Now()
 	for name, c := range map[string]struct {
 		sum         store.QueueBacklog

@@ -62,7 +62,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	svc := daemon.New("gateway", config.Ops)
 	around := Surroundings{Network: network, Log: svc.Log, Metrics: svc.Metrics, OpenStore: func(ctx context.Context) (*store.Store, error) {
-		return store.OpenRoute(ctx, config.Location(), routes[0].Route, routes[0].Key.Address())
+		open := store.OpenReplicated
+		if config.OneDisk {
+			open = store.OpenRoute
+		}
+		return open(ctx, config.Location(), routes[0].Route, routes[0].Key.Address())
 	}}
 	for _, route := range routes {
 		defer route.Bridge.Close()
@@ -117,9 +121,6 @@ func (r *Replica) Work(ctx context.Context) error {
 	}
 	db := stores[0].DB
 	defer db.Close()
-	if !r.config.OneDisk {
-		db.RequireReplication()
-	}
 
 	host, _ := os.Hostname() // The name is only shown to operators.
 	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -200,6 +202,29 @@ func TestAnOlderPageOfAFileRepeatsNoPayment(t *testing.T) {
 	copy(file[page*size:][:size], older[page*size:])
 	f.is(os.WriteFile(f.location, file, 0o600), nil)
 	replicaOf(t, f.location).expectStop(deposit("2"))
+}
+
+func TestADamagedPageOfAnyOfPostgreSQLsIndexesFailsTheProof(t *testing.T) {
+	t.Parallel()
+	server := databasetest.NewServer(t, "fsync=off")
+	f := replicaOf(t, server.URL("postgres"))
+	f.deposits(1, 1)
+	ok(f.db.Writer.Exec("UPDATE gateway_payments SET claim = 7, reference = 7"))
+	for _, index := range []string{"gateway_payments_by_claim", "gateway_payments_by_reference"} {
+		var path string
+		f.is(f.db.Reader.QueryRow("SELECT pg_relation_filepath($1::text)", index).Scan(&path), nil)
+		path = filepath.Join(server.Data(), path)
+		ok(f.db.Writer.Exec("CHECKPOINT"))
+		f.Close()
+		server.Crash()
+		whole := ok(os.ReadFile(path))
+		f.is(os.WriteFile(path, slices.Concat(whole[:8192], bytes.Repeat([]byte{1}, len(whole)-8192)), 0o600), nil)
+		server.Start("fsync=off")
+		f = replicaOf(t, server.URL("postgres"))
+		f.equal(database.IsCorrupt(f.checkPages(t.Context())), true)
+		ok(f.db.Writer.Exec("REINDEX INDEX " + index))
+		f.is(f.checkPages(t.Context()), nil)
+	}
 }
 
 func TestAHiddenStatusStopsTheGateway(t *testing.T) {

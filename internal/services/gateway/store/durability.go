@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -54,5 +55,10 @@ func (d *durability) check(mustReplicate bool) error {
 	return nil
 }
 
-// RequireReplication makes every later commit to PostgreSQL fail while the server has any of an Inspection's Risks.
-func (db *DB) RequireReplication() { db.mustReplicate.Store(true) }
+func (db *DB) checkDurability(ctx context.Context) error {
+	var settings durability
+	if err := settings.scan(db.db.Reader.QueryRowContext(ctx, selectDurability)); err != nil || !db.mustReplicate {
+		return err
+	}
+	return settings.check(true)
+}

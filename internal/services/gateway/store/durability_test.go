@@ -3,11 +3,15 @@ package store
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/protocol"
 )
 
 func (f *fixture) awaitOnly(server *databasetest.Server, names string) {
@@ -20,7 +24,7 @@ func TestAPromotedStandbyThatWasNotSynchronousIsNoticed(t *testing.T) {
 	primary.Crash()
 	primary.Start("fsync=off", "synchronous_standby_names=")
 	f := replicaOf(t, location)
-	f.RequireReplication()
+	f.mustReplicate = true
 	for standby.Run("psql", standby.URL("postgres"), "-c", "SELECT FROM gateway_state") != nil {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -34,6 +38,19 @@ func TestAPromotedStandbyThatWasNotSynchronousIsNoticed(t *testing.T) {
 		f.is(errOf(replicaOf(t, location).Get(t.Context(), IDOf("1"))), ErrStale)
 	} else if !strings.Contains(answer.Error(), "waits for no synchronous standby") {
 		t.Errorf("the payment was not acknowledged, but because: %v", answer)
+	}
+}
+
+func TestAReplicaThatCouldAcknowledgeNothingMigratesNothing(t *testing.T) {
+	location := databasetest.Postgres(t)
+	if _, err := OpenReplicated(t.Context(), location, protocol.OnlyRoute(protocol.Deployment{}), testTreasury); !errors.Is(err, errAtRisk) {
+		t.Fatalf("it gives %v", err)
+	}
+	db := ok(database.Open(location, database.Options{}))
+	defer db.Close()
+	var isMade bool
+	if err := db.Reader.QueryRow("SELECT to_regclass('gateway_state') IS NOT NULL").Scan(&isMade); err != nil || isMade {
+		t.Errorf("it has made its tables: %t, %v", isMade, err)
 	}
 }
 
@@ -87,4 +104,22 @@ func TestAReplacedPrimaryThatStillTakesWritesIsLeft(t *testing.T) {
 	f.is(f.tryAccept("2"), nil)
 	f.get("1")
 	f.is(replicaOf(t, location).tryAccept("3"), nil)
+}
+
+// PostgreSQL begins to wait only when its checkpointer has read the setting, which a long fsync puts off.
+func TestACommitThatHasNotWaitedForTheNamedStandbyIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	server := databasetest.NewServer(t, "fsync=off")
+	f := replicaOf(t, server.URL("postgres"))
+	f.deposits(1, 1)
+	var checkpointer int
+	f.is(f.db.Reader.QueryRow("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'").Scan(&checkpointer), nil)
+	f.is(syscall.Kill(checkpointer, syscall.SIGSTOP), nil)
+	defer func() { f.is(syscall.Kill(checkpointer, syscall.SIGCONT), nil) }()
+	f.awaitOnly(server, "absent")
+	var answer error
+	for n := 2; n < 1_000 && answer == nil; n++ { // Each session reads the setting in its own time.
+		answer = f.tryAccept(strconv.Itoa(n))
+	}
+	f.is(answer, database.ErrNoStandby)
 }

@@ -63,7 +63,7 @@ func (db *DB) onPostgres(ctx context.Context, pool *sql.DB, how access, askedAt 
 	defer pooled.Close()
 	return pooled.Raw(func(driver any) error {
 		for {
-			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn(), askedAt: askedAt, mustReplicate: db.mustReplicate.Load()}
+			t := &postgresTransaction{ctx: ctx, conn: driver.(*stdlib.Conn).Conn(), askedAt: askedAt, mustReplicate: db.mustReplicate}
 			failure := t.run(how, do)
 			if !hasCode(failure, lockNotAvailable) {
 				return failure
@@ -180,6 +180,9 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 	t.queue(before.scan, selectDurability)
 	t.queue(nil, "COMMIT")
 	t.queue(after.scan, selectDurability)
+	// SECURITY: a server that has just been given its standbys' names waits for none until its checkpointer has read them too.
+	var standbys database.Standbys
+	t.queue(func(row scanner) error { return row.Scan(standbys.Columns()...) }, database.SelectStandbys)
 	err := t.flush()
 	// SECURITY: if somebody cancels the wait for the standby, PostgreSQL reports success and only adds a warning.
 	if warning := database.TakeWarning(t.conn.PgConn()); warning != nil && warning.Routine == "SyncRepWaitForLSN" {
@@ -188,7 +191,10 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 	if pgconn.Timeout(err) {
 		return fmt.Errorf("PostgreSQL is still waiting for its disk, or for a synchronous standby: %w", err)
 	}
-	return cmp.Or(err, before.check(t.mustReplicate), after.check(t.mustReplicate))
+	if err = cmp.Or(err, before.check(t.mustReplicate), after.check(t.mustReplicate)); err == nil && standbys.IsStuck {
+		return database.ErrNoStandby
+	}
+	return err
 }
 
 func hasCode(err error, code string) bool {

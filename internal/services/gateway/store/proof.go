@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math"
@@ -32,9 +33,25 @@ func (db *DB) checkPages(ctx context.Context) error {
 	tables, err := reading(ctx, db.base, (*session).tables)
 	for _, table := range tables {
 		if err == nil && ownTable.MatchString(table) {
-			_, err = db.db.Reader.ExecContext(ctx, "SELECT count(whole) FROM "+table+" whole")
+			err = db.readWhole(ctx, table)
 		}
 	}
+	return err
+}
+
+// selectIndexScans gives, for each index of a table, a query that reads all of its entries unless the planner may sort.
+const selectIndexScans = `SELECT string_agg(format('SELECT count(*) FROM (SELECT FROM %s WHERE %s ORDER BY %s) entries', indrelid::regclass,
+	coalesce(pg_get_expr(indpred, indrelid), 'true'), (SELECT string_agg(pg_get_indexdef(indexrelid, n, false), ', ' ORDER BY n) FROM generate_series(1, indnkeyatts) n)), '; ')
+	FROM pg_index WHERE indrelid = $1::text::regclass`
+
+// readWhole has PostgreSQL read a table and its indexes, and so verify their checksums.
+func (db *DB) readWhole(ctx context.Context, table string) error {
+	var scans sql.NullString
+	if err := db.db.Reader.QueryRowContext(ctx, selectIndexScans, table).Scan(&scans); err != nil {
+		return err
+	}
+	_, err := db.db.Reader.ExecContext(ctx, "SELECT count(whole) FROM "+table+" whole; "+ // The settings end with the last of these statements.
+		"SELECT set_config('enable_sort', 'off', true), set_config('enable_seqscan', 'off', true); "+scans.String)
 	return err
 }
 

@@ -58,7 +58,7 @@ type DB struct {
 	accepting chan struct{}
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered      atomic.Int64
-	mustReplicate atomic.Bool
+	mustReplicate bool
 
 	// directory is the last read of the Directory, and readingDirectory admits one at a time.
 	directory        atomic.Pointer[directoryRead]
@@ -94,6 +94,11 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 // first route that the process serves. The result's Route opens the others.
 func OpenRoute(ctx context.Context, location string, route protocol.Route, treasury common.Address) (*Store, error) {
 	return OpenThrough(ctx, location, route, treasury, func(*database.DB) {})
+}
+
+// OpenReplicated is OpenRoute, except that nothing is migrated or committed while PostgreSQL has any of an Inspection's Risks.
+func OpenReplicated(ctx context.Context, location string, route protocol.Route, treasury common.Address) (*Store, error) {
+	return open(ctx, location, route, treasury, func(db *DB) { db.mustReplicate = true })
 }
 
 // OpenCurrent is OpenRoute, except that it returns ErrOlder and changes nothing if the database needs a migration.
@@ -137,6 +142,8 @@ func (s *Store) prepareShared(ctx context.Context) (err error) {
 	db := s.DB
 	if db.db.IsPostgres {
 		if err := db.base.peek(ctx, (*session).checkStandby); err != nil {
+			return err
+		} else if err := db.checkDurability(ctx); err != nil { // A migration would stop the replicas of the release before.
 			return err
 		}
 		return s.createShared(ctx)
