@@ -271,6 +271,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [changed-checks-sdk](changed-checks-sdk.md) | Reading about 45 changed scenes found seven bugs, and six gaps in the outside check were closed. |
 | [changed-checks-since-530cbd75](changed-checks-since-530cbd75.md) | Lists the tests that the later fixes changed, with those that are too wide or have had no second reading. |
 | [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |
+| [changed-checks-since-0.4.0](changed-checks-since-0.4.0.md) | Three readers found faults in the fixes, and name the checks that became weaker. |
 | [changed-checks-fees-and-nodes](changed-checks-fees-and-nodes.md) | The checks that changed with the bounds on fees, `#one-node`, the monitor's default and a repair's fees, and a second reading. |
 | [changed-checks-with-routes](changed-checks-with-routes.md) | Seven checks had lost cases or were too wide, and were mended. Two bugs are open again. |
 | [changed-checks-outside](changed-checks-outside.md) | A second reading of the outside check's changes for routes and the new ends. One check was too wide, and is narrowed. |
