@@ -252,6 +252,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [partners-trial](partners-trial.md) | Half an hour as a company and its partners found three ways past the wall between accounts. |
 | [gateway-fixes-used](gateway-fixes-used.md) | The gateway's last fixes on the real programs, and what they left. |
 | [following-the-manuals](following-the-manuals.md) | A first reader did five tasks on the demo from the manuals alone. Only the webhook failed as written. Each stumble has its rewrite. |
+| [gateway-faults](gateway-faults.md) | Payments were back at 14 s within two minutes of each fault, but the run failed, because the lab read its last page too late. |
 | [testing-0.4.0](testing-0.4.0.md) | Three independent tests found 17 bugs, and no lost or double payment. |
 | [untested-reports](untested-reports.md) | Lists the reported faults that are not fixed, and that no test shows yet. |
 

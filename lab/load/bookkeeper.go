@@ -122,7 +122,7 @@ func (b *bookkeeper) trail(ctx context.Context, isOver func() bool) error {
 	return ctx.Err()
 }
 
-// list reads on through the whole pages whose payments have an age. If that is zero, it reads to the end.
+// list reads on through the pages whose payments have an age. If that is zero, it reads to the end.
 func (b *bookkeeper) list(ctx context.Context, age time.Duration) error {
 	for ; b.due < len(b.requests) && b.requests[b.due].At <= time.Since(b.start); b.due++ {
 		r := &b.requests[b.due]
@@ -150,7 +150,7 @@ func (b *bookkeeper) listAccount(ctx context.Context, account int, age time.Dura
 		if count := len(got.Payments); count > 0 {
 			b.newest[account] = got.Payments[count-1].Created
 		}
-		if age > 0 && (got.Next == "" || slices.ContainsFunc(got.Payments, func(p reported) bool { return time.Since(p.Created) < age })) {
+		if age > 0 && slices.ContainsFunc(got.Payments, func(p reported) bool { return time.Since(p.Created) < age }) {
 			return nil
 		}
 		for _, payment := range got.Payments {
