@@ -17,3 +17,10 @@ The violations are each route's last partial page of 1,000. The lab read only wh
 Their answers had the right ID and no time of creation, which the checker takes for a second payment. It found nothing else.
 
 The lab now reads the last page as soon as it is old enough. The checker is unchanged. **The scenario has not been run since.**
+
+## A tester's load under random faults
+
+Seed 4107 of the independent load, at ab80eabf, with two routes, two fillers and three replicas on Patroni. Its 2,601 orders met 42 faults, and all ended. Nobody was paid twice.
+Its checker still objects to [booth-3](bugs/booth-3.md), and to one order that ended as `filler_not_repaid`, which has no `source` and has paid no fee. The checker had to be changed so as not to stop at that.
+
+Two earlier runs, of seeds 4107 and 41, never drained, at load averages of 100 to 390. The second has not been repeated.
